@@ -46,6 +46,10 @@ func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 			// No obligation has an empty ID.
 			key := obligationKey{kind.Settings.GetLedger(), cmp.Or(kind.Settings.GetParticipant(), claims.Subject), ""}
 			return maphash.Comparable(seed, key) | 1
+		case *pb.Write_PostTrade, *pb.Write_CancelTrade:
+			// No obligation has an empty debtor.
+			key := getTradeKey(write)
+			return maphash.Comparable(seed, obligationKey{key.GetLedger(), "", key.GetId()}) | 1
 		default:
 			return 0
 		}

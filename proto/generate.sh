@@ -18,8 +18,8 @@ install_tool connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 
 # Both templates write NAME_vtproto.pb.go.
 buf generate --template buf.gen.reuse.yaml --path cervane/v1/types.proto --path cervane/v1/events.proto \
-  --path cervane/v1/replica.proto
-for name in types events replica; do
+  --path cervane/v1/replica.proto --path cervane/v1/trades.proto
+for name in types events replica trades; do
   mv "cervane/v1/${name}_vtproto.pb.go" "cervane/v1/${name}_reuse.pb.go"
 done
 buf generate

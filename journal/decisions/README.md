@@ -9,6 +9,7 @@
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
 - [Fewer bytes for a posting](bytes-for-a-posting.md)
 - [One calendar for value dates and closes](calendar-time-zone.md)
+- [One form of leg for moves and trades](cash-legs.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
 - [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
@@ -62,6 +63,7 @@
 - [Log storage](log-storage.md)
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
+- [Moving cash between ledgers](moves.md)
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
@@ -95,6 +97,7 @@
 - [The model of the swap](swap-model.md)
 - [Timeout staggering](timeout-staggering.md)
 - [A member's tokens are revoked by epoch](token-epochs.md) (known issue)
+- [Trades settle payment versus payment](trades.md)
 - [Used IDs, new attempts and write-offs](used-ids.md)
 - [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
 - [The shape of generated traffic](workload-shape.md)

@@ -20,6 +20,7 @@ const (
 	fieldTransfer   = field.LedgerEventTransfer
 	fieldLeg        = field.LedgerEventLeg
 	fieldAccount    = field.LedgerEventAccount
+	fieldTrade      = field.LedgerEventTrade
 	// fieldActor precedes them.
 	fieldActor = field.LedgerEventActor
 )
@@ -35,6 +36,7 @@ type decodedEvent struct {
 	obligation      pb.Obligation
 	transfer        pb.TransferEvent
 	account         pb.Account
+	trade           *pb.Trade
 	// actor is decoded only with a transfer.
 	actor pb.Actor
 	// encoded is the whole event.
@@ -95,6 +97,9 @@ func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
 		err = errors.Join(e.transfer.UnmarshalVTUnsafe(body), e.actor.UnmarshalVTUnsafe(actor))
 		keys.accounts = append(keys.accounts, hashText(e.transfer.Payer), hashText(e.transfer.Payee))
 		keys.writes = append(keys.writes, getTransferWrite(&e.transfer).getFingerprint())
+	case fieldTrade:
+		e.trade = &pb.Trade{}
+		err = e.trade.UnmarshalVTUnsafe(body)
 	case fieldAccount:
 		e.account = pb.Account{}
 		err = e.account.UnmarshalVTUnsafe(body)
@@ -133,8 +138,8 @@ func isPreimage(secret, hashlock []byte) bool {
 // hashTerms returns a digest of every field of the event's terms.
 func (e *legEvent) hashTerms() fingerprint {
 	terms := e.Terms
-	digest := e.hashlock.addNumber(uint64(e.submissionKey)).addNumber(uint64(terms.Attempt)).
-		addNumber(uint64(terms.Amount)).addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
+	digest := e.hashAmounts(e.hashlock).addNumber(uint64(e.submissionKey)).addNumber(uint64(terms.Attempt)).
+		addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
 		addNumber(uint64(terms.LeaseUntilMs)).addFlag(terms.RefundGuard).addNumber(uint64(terms.BusinessDate))
 	for _, ledger := range terms.Ledgers {
 		digest = digest.addNumber(uint64(ledger))

@@ -22,10 +22,11 @@ func (l *ledgerAudit) queueLegUpdate(event *legEvent) {
 	if l.config.beginsBeforeAudit(terms.FirstTimeoutMs) {
 		return
 	}
+	amount, _ := event.getCycleAmount()
 	update := legUpdate{
 		terms: attemptTerms{
 			hashlock: [sha256.Size]byte(terms.Hashlock), digest: event.termsDigest, hopCount: len(terms.Ledgers),
-			amount: terms.Amount, leaseUntilMS: terms.LeaseUntilMs,
+			amount: amount, leaseUntilMS: terms.LeaseUntilMs,
 		},
 		submissionID: terms.SubmissionId, submissionKey: event.submissionKey,
 		payer: event.payer, payee: event.payee, index: int(event.Status.LegIndex), state: event.Status.State,

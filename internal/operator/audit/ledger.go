@@ -33,6 +33,7 @@ type ledgerAudit struct {
 	names       []byte
 	escrowTotal int64
 	obligations largeTable[obligation]
+	trades      largeTable[trade]
 	openLegs    openLegTable
 	// highestNamedLedger is the highest ledger in the terms of any leg.
 	highestNamedLedger uint32
@@ -141,6 +142,8 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 		case fieldTransfer:
 			l.observeTransfer(&event.transfer, event.actor.Subject)
 			l.observeFundingTransfer(&event.transfer, &event.actor)
+		case fieldTrade:
+			l.observeTrade(event.trade)
 		case fieldLeg:
 			// A transition commits with its batch, whatever time its event states.
 			l.observeLeg(&event.leg, l.timeMS)

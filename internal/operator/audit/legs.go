@@ -141,7 +141,12 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 	}
 	l.checkLegTime(event, timeMS)
 	l.applyLegFunds(event)
-	l.applyAllocations(event, previous)
+	isCashLeg := event.Leg.GetPurpose() != nil
+	if isCashLeg {
+		l.applyPurpose(event, previous)
+	} else {
+		l.applyAllocations(event, previous)
+	}
 	l.queueLegUpdate(event)
 
 	switch next {
@@ -152,7 +157,11 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 		if isCompletion(event) {
 			l.batchCounts.CompletedLegs++
 		}
-		l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
+		if isCashLeg {
+			l.batchCounts.CashLegs++
+		} else {
+			l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
+		}
 		if !event.isClaimedWithSecret {
 			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock",
 				describeLeg(event))

@@ -115,11 +115,13 @@ type Counts struct {
 	// is the sum of the reductions, with the parts that a cycle released after a cancellation.
 	WriteOffs       int64 `json:"write_offs"`
 	ValueWrittenOff int64 `json:"value_written_off"`
-	// ValueCleared is the sum of all claimed legs.
+	// ValueCleared is the sum of the claimed legs that pay obligations.
 	ValueCleared int64 `json:"value_cleared"`
 	LockedLegs   int64 `json:"locked_legs"`
 	ClaimedLegs  int64 `json:"claimed_legs"`
 	RefundedLegs int64 `json:"refunded_legs"`
+	// CashLegs are those of ClaimedLegs that belong to a move or a trade.
+	CashLegs int64 `json:"cash_legs,omitempty"`
 	// CompletedLegs are those of ClaimedLegs that their ledger had lost.
 	CompletedLegs int64 `json:"completed_legs,omitempty"`
 }
@@ -137,6 +139,7 @@ func (c *Counts) Add(other Counts) {
 	c.ClaimedLegs += other.ClaimedLegs
 	c.RefundedLegs += other.RefundedLegs
 	c.CompletedLegs += other.CompletedLegs
+	c.CashLegs += other.CashLegs
 }
 
 func addSaturating(total, amount int64) int64 {

@@ -59,6 +59,8 @@ func newAccountCommand() *cobra.Command {
 		newAccountTransferCommand(connection),
 		newAccountImportCommand(connection),
 		newAccountSettingsCommand(connection),
+		newAccountMoveCommand(connection),
+		newAccountLiquidityCommand(connection),
 	)
 	return group
 }

@@ -47,6 +47,7 @@ var accountSettings = []accountSetting{
 			return s.formatAmount(account.Ledger, account.Settings.GetCashReserve())
 		},
 	},
+	automaticMovesSetting, providerLimitSetting,
 }
 
 func buildSettingsTable() messageTable[*pb.Account] {
@@ -129,7 +130,7 @@ func buildSettingsRequests(s *session, onlyLedger uint32, requestID string) (req
 			Ledger: ledger, Participant: s.getArgument(0), Settings: change, RequestId: requestID, Currency: currency,
 		})
 	}
-	if reserve := requests[0].Settings.GetCashReserve(); reserve != 0 {
+	if change := requests[0].Settings; change.GetCashReserve() != 0 || change.GetProviderLimit() != 0 {
 		_, err = findCommonCurrencyLedger(s, ledgers)
 	}
 	return requests, err

@@ -36,7 +36,7 @@ var cycleTable = messageTable[*pb.Cycle]{
 func formatCycleAmount(s *session, cycle *pb.Cycle) string {
 	for _, leg := range cycle.Legs {
 		if leg.Ledger != 0 {
-			return s.formatAmount(leg.Ledger, cycle.Amount) + " " + s.getCurrency(leg.Ledger)
+			return s.formatAmount(leg.Ledger, swap.GetLegAmount(leg, cycle.Amount)) + " " + s.getCurrency(leg.Ledger)
 		}
 	}
 	return "-"
@@ -138,13 +138,16 @@ func writeLegs(s *session, writer io.Writer, cycle *pb.Cycle) {
 		if leg.SetOff {
 			funding = "set-off"
 		}
-		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, formatLegDebts(cycle, leg),
+		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, formatLegDebts(s, cycle, leg),
 			funding, formatTime(timeoutMS), cmp.Or(states[index], "-"))
 	}
 }
 
 // formatLegDebts returns the OBLIGATIONS cell of a leg of cycle.
-func formatLegDebts(cycle *pb.Cycle, leg *pb.Leg) string {
+func formatLegDebts(s *session, cycle *pb.Cycle, leg *pb.Leg) string {
+	if purpose := leg.GetPurpose(); purpose != nil {
+		return fmt.Sprintf("%s: %s %s", swap.FormatPurpose(purpose), s.formatAmount(leg.Ledger, leg.Allocations[0].Amount), s.getCurrency(leg.Ledger))
+	}
 	if slices.ContainsFunc(cycle.CandidateDebts, func(debt *pb.Obligation) bool {
 		return debt.Ledger == leg.Ledger && debt.Debtor == leg.Payer && debt.Creditor == leg.Payee
 	}) {

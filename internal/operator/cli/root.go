@@ -67,6 +67,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newNodeCommand(extension.NodeFaults),
 		newTokenCommand(),
 		newWithdrawalCommand(),
+		newTradeCommand(),
 	)
 	root.AddCommand(extension.Commands...)
 	return root

@@ -275,6 +275,10 @@ var exemptKinds = map[string][]string{
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls", "LedgerCommand.note_members",
 		"DayCommand.end_reapplication", "LedgerCommand.upgrade_markers",
 	},
+	"it needs two ledgers; the tests of gateway/moves, gateway/trades and the ledger repeat it": {
+		"MoveFunds", "PostTrade", "CancelTrade", "Write.post_trade", "Write.cancel_trade",
+		"LedgerCommand.post_trade", "LedgerCommand.cancel_trade", "LedgerCommand.lease_job",
+	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
 	"only the logs of earlier releases have it":                                     {"LedgerCommand.reapplication"},

@@ -181,6 +181,9 @@ func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) ([]Rest
 	debts := map[debtKey]*pb.PostCommand{}
 	for _, cycle := range lost {
 		for _, leg := range cycle.iterateLegs(c.target.Number) {
+			if leg.GetPurpose() != nil {
+				continue
+			}
 			for _, allocation := range leg.Allocations {
 				key := debtKey{leg.Payer, allocation.ObligationId}
 				if debts[key] == nil {

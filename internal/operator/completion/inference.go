@@ -175,6 +175,10 @@ func (c *lostCycle) inferParties(ledger uint32) (hasEveryParty bool) {
 		if leg.Payer == "" {
 			previous, next := c.Legs[(index+len(c.Legs)-1)%len(c.Legs)], c.Legs[(index+1)%len(c.Legs)]
 			leg.Payer, leg.Payee, leg.SetOff = previous.Payee, next.Payer, index > 0 && previous.Ledger == ledger
+			// A move or a trade has one leg on each of its ledgers.
+			if previous.GetPurpose() != nil && next.GetPurpose() != nil {
+				leg.Allocations = swap.InferCashLeg(ledger, previous, next).Allocations
+			}
 		}
 		hasEveryParty = hasEveryParty && leg.Payer != "" && leg.Payee != ""
 	}

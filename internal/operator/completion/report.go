@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -113,18 +114,20 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 			}
 			missing := MissingLeg{
 				SubmissionID: cycle.SubmissionId, CycleID: cycle.CycleId, LegIndex: index, Payer: leg.Payer, Payee: leg.Payee,
-				Amount: cycle.Amount, Cause: cycle.getCause(),
+				Amount: swap.GetLegAmount(leg, cycle.Amount), Cause: cycle.getCause(),
 			}
 			for _, allocation := range leg.Allocations {
-				missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
+				if allocation.Purpose == nil {
+					missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
+				}
 			}
 			report.MissingLegs = append(report.MissingLegs, missing)
 			if missing.Cause == CauseNoClaim {
 				report.UndoneLegCount++
 				continue
 			}
-			addLeg(leg.Payer, missing.Cause).UnpaidAmount += cycle.Amount
-			addLeg(leg.Payee, missing.Cause).UnreceivedAmount += cycle.Amount
+			addLeg(leg.Payer, missing.Cause).UnpaidAmount += missing.Amount
+			addLeg(leg.Payee, missing.Cause).UnreceivedAmount += missing.Amount
 		}
 	}
 	// An unknown party has neither paid nor been paid.

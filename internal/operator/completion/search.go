@@ -2,6 +2,7 @@ package completion
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -249,6 +250,10 @@ func (c *completer) readClaims(ctx context.Context, source *groupclient.Ledger, 
 			for _, attempt := range record.Swaps {
 				if len(secret) > 0 && bytes.Equal(attempt.Terms.Hashlock, held.Swaps[index].Hashlock) {
 					cycle.claim = &pb.LostLegs{Terms: attempt.Terms, Digest: record.SubmissionDigest, Secret: secret, Legs: cycle.Legs}
+					// The terms of each of a trade's ledgers have the amount of its own leg.
+					if len(attempt.Legs) > 0 {
+						attempt.Terms.Amount = cmp.Or(attempt.Legs[0].Leg.GetPurpose().GetCounterAmount(), attempt.Terms.Amount)
+					}
 				}
 			}
 		}

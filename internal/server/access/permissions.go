@@ -46,6 +46,9 @@ var participantMethods = map[string]auth.Permissions{
 	"PayObligation": permissionFunds, "Transfer": permissionFunds, "Withdraw": permissionFunds,
 	"RequestWithdrawal": permissionFunds, "UpdateAccountSettings": permissionFunds,
 
+	"MoveFunds": permissionFunds, "GetLiquidity": permissionRead,
+	"PostTrade": permissionPost, "CancelTrade": permissionPost, "GetTrade": permissionRead, "ListTrades": permissionRead,
+
 	"ConfigureParticipant": permissionAdmin, "IssueToken": permissionAdmin, "RevokeToken": permissionAdmin,
 
 	"GetIdentity": permissionAny, "RenewToken": permissionAny, "GetNetwork": permissionAny,
@@ -66,6 +69,7 @@ var selfCheckedReads = map[string]bool{
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true, "ListPositions": true,
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ListPayments": true, "ListOpenLegs": true,
 	"GetWithdrawal": true, "ListWithdrawals": true, "ListApprovals": true,
+	"GetTrade": true, "ListTrades": true, "GetLiquidity": true,
 	"StreamLedgerEvents": true, "StreamParticipantEvents": true,
 
 	"GetClusterStatus": true, "GetNetwork": true, "GetIdentity": true, "RenewToken": true,
@@ -128,6 +132,10 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 		method = "HoldObligation"
 	case *pb.Write_Confirm:
 		method = "ConfirmObligation"
+	case *pb.Write_PostTrade:
+		method = "PostTrade"
+	case *pb.Write_CancelTrade:
+		method = "CancelTrade"
 	case *pb.Write_Settings:
 		method = "UpdateAccountSettings"
 	case *pb.Write_Pay:

@@ -117,6 +117,7 @@ func TestConsoleInBrowser(t *testing.T) {
 		t.Run("closed days", test.checkClosedDays) &&
 		t.Run("owner of a shortfall", test.checkShortfallOwner) &&
 		t.Run("paging", test.checkSearchPaging) &&
+		t.Run("moves and trades", test.checkMovesAndTrades) &&
 		t.Run("suspended payee", test.checkSuspendedPayee) &&
 		t.Run("old cycles", test.checkOldCycles) &&
 		t.Run("auditor's token", test.checkAuditor) &&

@@ -23,6 +23,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/days"
 	"github.com/cervane/cervane/internal/server/gateway/finders"
 	"github.com/cervane/cervane/internal/server/gateway/members"
+	"github.com/cervane/cervane/internal/server/gateway/moves"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/gateway/postlimit"
 	"github.com/cervane/cervane/internal/server/gateway/queries"
@@ -30,6 +31,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/readiness"
 	"github.com/cervane/cervane/internal/server/gateway/streams"
 	"github.com/cervane/cervane/internal/server/gateway/tokens"
+	"github.com/cervane/cervane/internal/server/gateway/trades"
 	"github.com/cervane/cervane/internal/server/gateway/writes"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -84,6 +86,8 @@ type (
 	dayService     = days.Service
 	finderService  = finders.Service
 	memberService  = members.Service
+	moveService    = moves.Service
+	tradeService   = trades.Service
 	queryService   = queries.Service
 	streamService  = streams.Service
 	tokenService   = tokens.Service
@@ -99,6 +103,8 @@ type Gateway struct {
 	*dayService
 	*finderService
 	*memberService
+	*moveService
+	*tradeService
 	*queryService
 	*streamService
 	*tokenService
@@ -153,8 +159,11 @@ func New(config Config) (*Gateway, error) {
 		Shards: config.Cluster.Settings.GetShards(), GetSettings: config.GetSettings, HasRefundGuard: hasRefundGuard,
 		Logger: config.Logger, Registerer: registerer,
 	}, groups, pageTokens)
+	g.moveService = moves.NewService(config.Name, groups, g.cycleService, g.quotas, config.Logger, registerer)
+	g.tradeService = trades.NewService(config.Name, groups, g.cycleService, pageTokens, registerer)
+	g.SettleTrade = g.SettleMatchedTrade
 	g.dayService = days.NewService(days.Config{
-		Name: config.Name, DataDirectory: config.DataDirectory, SignContent: config.SignContent, Logger: config.Logger,
+		Name: config.Name, DataDirectory: config.DataDirectory, SignContent: config.SignContent, Mover: g.MoveFundsForClose, Logger: config.Logger,
 		Registerer: registerer,
 	}, groups, g.actionService, pageTokens)
 	g.adminService = admin.NewService(admin.Config{
@@ -176,6 +185,8 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	tasks.Go(func() { g.RecordClusterChanges(ctx, g.config.ReadMachineReport, g.config.GetSettings) })
 	tasks.Go(func() { g.members.RunBackgroundTasks(ctx) })
 	tasks.Go(func() { g.TrackOutcomes(ctx) })
+	tasks.Go(func() { g.MoveFundsPeriodically(ctx) })
+	tasks.Go(func() { g.SettleTrades(ctx) })
 	tasks.Go(func() { g.AdvanceClosesPeriodically(ctx) })
 	tasks.Go(func() { g.OpenAddedLedgers(ctx) })
 	tasks.Go(func() { g.quotas.SavePeriodically(ctx, g.config.DataDirectory, g.config.Logger) })

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -164,6 +165,7 @@ func (r *statementRenderer) addEntry(paid *movement) {
 		BalanceChange: paid.amount, ObligationId: paid.obligationID, Operator: paid.operator,
 		Reference: paid.reference, CounterpartyId: paid.counterpartyID,
 	}
+	swap.DescribePurpose(entry)
 	if r.owner == paid.payer {
 		entry.Kind, entry.Counterparty, entry.BalanceChange = paid.payerKind, r.accounts.names[paid.payee], -paid.amount
 	}

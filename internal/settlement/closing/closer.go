@@ -21,6 +21,8 @@ type Closer struct {
 	environment Environment
 	// name is unique among the gateways.
 	name string
+	// mover may be nil.
+	mover Mover
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
 	// sealDigests has the index digest of each ledger's last seal.
@@ -228,8 +230,7 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 		return err
 	}
 	if hasPayments {
-		pay := func(ledger uint32) *pb.Error { return c.payDueDebts(ctx, ledger, day.Date) }
-		if err := c.forEachLedger(calendar, day, int(day.LedgerCount), pay); err != nil {
+		if isFinished, err := c.payAcrossLedgers(ctx, calendar, day); !isFinished {
 			return err
 		}
 	}

@@ -102,7 +102,7 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 		case isLater:
 			c.addLaterMovement(&paid)
 		case isEarlier:
-		case obligation.IsClosed:
+		case obligation.IsClosed || swap.IsPurposeID(obligation.ID):
 			c.accounts.addMovement(c.countMovement(&paid))
 		default:
 			// The record of a leg has the references only of a debt that it closes.
@@ -196,7 +196,7 @@ func (c *dayCollector) collectChange(cursor uint64) {
 // movement or a later payment of it. The listed debts lack those that have closed or have been postponed.
 func (c *dayCollector) collectDebt(cursor uint64, obligation *journal.Obligation, hasAttributes, hasJoinedPayments bool) {
 	isNewer := cursor > c.debtsCursor
-	if !isNewer && (!hasAttributes || !hasJoinedPayments) {
+	if !isNewer && (!hasAttributes || !hasJoinedPayments) || swap.IsPurposeID(obligation.ID) {
 		return
 	}
 	update := buildJournalUpdate(c.accounts.names[c.reader.Payer], c.accounts.names[c.reader.Payee], obligation)
@@ -221,7 +221,7 @@ func (c *dayCollector) countMovement(paid *movement) *movement {
 func (c *dayCollector) addLaterMovement(paid *movement) {
 	c.accounts.addLaterChange(paid.payer, -paid.amount)
 	c.accounts.addLaterChange(paid.payee, paid.amount)
-	if paid.obligationID != "" {
+	if paid.obligationID != "" && !swap.IsPurposeID(paid.obligationID) {
 		c.debts.addUpdate(&debtUpdate{debtor: c.accounts.names[paid.payer], id: paid.obligationID, laterPaidAmount: paid.amount})
 	}
 }

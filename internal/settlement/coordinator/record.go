@@ -35,7 +35,9 @@ type Record struct {
 	SetOffLegs, PairLegs           wire.LegSet
 	NoWait, IsOrdered              bool
 	IsUnadmitted, HasDistantClocks bool
-	Reason                         pb.RefusalReason
+	// IsTrade is true if each ledger's terms have the amount of its own leg.
+	IsTrade bool
+	Reason  pb.RefusalReason
 	// idHash is the hash of the submission ID in this process.
 	idHash         uint32
 	AwaitedLedgers wire.LedgerSet
@@ -61,6 +63,7 @@ func (r *Record) setSubmission(submission *wire.Submission, buffer []byte) []byt
 	buffer = submission.AppendFields(buffer)
 	r.submission, r.NoWait = buffer[start:len(buffer):len(buffer)], submission.NoWait
 	r.Terms.SubmissionID = wire.GetSubmissionID(r.submission)
+	r.IsTrade = submission.IsTrade()
 	for index := range submission.HopCount {
 		if len(submission.Legs[index].Allocations) == 0 {
 			r.PairLegs |= 1 << index

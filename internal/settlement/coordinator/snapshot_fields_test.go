@@ -18,7 +18,7 @@ var unstoredFields = []string{
 	// Scratch space of one entry.
 	"Machine.applyContext", "outcomeIndex.pendingKeys",
 	// Stored together as a record's legs.
-	"Record.submission", "Record.revealedAllocations", "Record.PairLegs",
+	"Record.submission", "Record.revealedAllocations", "Record.PairLegs", "Record.IsTrade",
 	// Indexes and sums that Restore rebuilds.
 	"Record.Slot", "Record.idHash", "state.conditions", "state.load",
 }

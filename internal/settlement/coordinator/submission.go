@@ -180,7 +180,11 @@ func (m *Machine) validateSubmission(submission *wire.Submission, isFromFinder b
 	for index := range submission.HopCount {
 		ledgers[index] = submission.Legs[index].Ledger
 	}
-	return swap.ValidateCycle(submission.ID, submission.Amount, ledgers[:submission.HopCount], m.policy.Currencies)
+	err := swap.ValidateCycle(submission.ID, submission.Amount, ledgers[:submission.HopCount], m.policy.Currencies)
+	if err.GetCode() == pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH && submission.IsTrade() && m.entry.Version >= machine.VersionCashLegs {
+		return swap.ValidateAmount("amount", submission.Amount)
+	}
+	return err
 }
 
 // beginCycle rotates the legs of submission, and fills record with the first attempt.

@@ -120,6 +120,9 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		command.Terms.Attempt--
 		command.Terms.Hashlock = wire.Hash(record.SupersededHashlocks[len(record.SupersededHashlocks)-swap.SecretSize:])
 	}
+	if record.IsTrade {
+		_, command.Terms.Amount = d.getSubmission(record).Legs[legIndex].Allocations.GetFirst()
+	}
 	if t.cycle.digest != 0 && (command.Kind == wire.CommandReserve || command.Kind == wire.CommandCancel) {
 		command.Digest = d.links[record.Terms.Ledgers[legIndex]].attachDigest(t.cycle)
 	}

@@ -252,7 +252,11 @@ func (r *Renderer) appendLeg(buffer []byte) []byte {
 		allocation := &leg.Allocations[index]
 		var start int
 		buffer, start = startField(buffer, field.LegAllocations)
-		buffer = appendStringField(buffer, field.AllocationObligationID, allocation.Obligation.ID)
+		if id := allocation.Obligation.ID; swap.IsPurposeID(id) {
+			buffer = appendStringField(buffer, field.AllocationPurpose, swap.GetEncodedPurpose(id))
+		} else {
+			buffer = appendStringField(buffer, field.AllocationObligationID, id)
+		}
 		buffer = finishSized(appendIntField(buffer, field.AllocationAmount, allocation.Amount), start)
 	}
 	return appendBoolField(buffer, field.LegSetOff, leg.SetOff)

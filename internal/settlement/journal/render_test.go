@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -45,19 +46,26 @@ func encodeFullBatch() []byte {
 		Payee: 1, RequestID: "request", ObligationID: "debt", Amount: 1, PayerBalance: 2, PayeeBalance: 3, SetOff: true,
 		IsReturn: true,
 	})
+	purposeID := swap.GetAllocationID(&pb.Allocation{
+		Purpose: &pb.LegPurpose{PayerRole: 1, PayeeRole: 1, TradeId: "fx", FromSlice: 1, ToSlice: 2, CounterAmount: 1},
+	})
 	encoder.AddLeg(&Leg{
 		Payee: 1, Secret: wire.Hash{1}, State: pb.LegClaimed, PreviousState: pb.LegLocked, Cause: 1, Reason: 1, LegIndex: 1,
 		SetOff: true, AwaitsPayer: true, IsCredited: true, LockedAtMS: 1, AwaitedLedgers: 1,
-		PayerBalance: 1, PayerReserved: 1, PayeeBalance: 1, Allocations: []Allocation{{Amount: 1, Obligation: obligation}},
+		PayerBalance: 1, PayerReserved: 1, PayeeBalance: 1,
+		Allocations: []Allocation{{Amount: 1, Obligation: obligation}, {Amount: 1, Obligation: Obligation{ID: purposeID, Amount: 1}}},
 		Terms: wire.Terms{
-			SubmissionID: "cycle", Amount: 1, FirstTimeoutMS: 2, StaggerMS: 1, LeaseUntilMS: 1, BusinessDate: 1,
+			SubmissionID: "cycle", Amount: 2, FirstTimeoutMS: 2, StaggerMS: 1, LeaseUntilMS: 1, BusinessDate: 1,
 			Ledgers: [8]uint8{1, 3}, HopCount: 2, Attempt: 1, RefundGuard: true,
 		},
 	})
 	encoder.AddAccount(&Account{
 		Balance: 1, Reserved: 1, Escrowed: 1, EscrowCap: 1, SelfLocking: true, Suspended: true, HasLockRecord: true,
 		Unresponsive: true, MissCount: 1, MissedAtMS: 1,
-		Settings: string(pb.Encode(&pb.AccountSettings{IntradayPayments: new(true), CashReserve: new(int64(1))})),
+		Settings: string(pb.Encode(&pb.AccountSettings{
+			IntradayPayments: new(true), CashReserve: new(int64(1)), ProviderLimit: new(int64(1)),
+			AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS),
+		})),
 	})
 	encoder.AddPaused(true)
 	encoder.AddEvent(1, 1, pb.Encode(&pb.LedgerEvent{Kind: &pb.LedgerEvent_ApprovalThreshold{ApprovalThreshold: 1}}))

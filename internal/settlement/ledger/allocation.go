@@ -39,6 +39,16 @@ func parseLeg(list *[]debts.NamedAllocation, payer, payee string, encoded wire.A
 	return validator.ValidateSum()
 }
 
+// parseStoredLeg is parseLeg for a leg of a record or of a completion, which may be a cash leg.
+func parseStoredLeg(source *pb.Leg, amount int64) (encoded wire.Allocations, named []debts.NamedAllocation, err *pb.Error) {
+	encoded = wire.AppendAllocationMessages(nil, source.GetAllocations())
+	if source.GetPurpose() != nil {
+		return encoded, nil, parseCashLeg(source.Payer, source.Payee, encoded, amount)
+	}
+	err = parseLeg(&named, source.GetPayer(), source.GetPayee(), encoded, amount)
+	return encoded, named, err
+}
+
 // resolveAllocations stores the valid, non-empty allocations of a new leg, and
 // reports whether each obligation is open and owed by the payer to the payee.
 func (l *Ledger) resolveAllocations(target *swaps.Leg, allocations []debts.NamedAllocation) (isResolved bool) {

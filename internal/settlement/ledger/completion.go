@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
-	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -162,10 +161,7 @@ func (l *Ledger) validateLostLegs(lost *pb.LostLegs) (wire.Terms, *pb.Error) {
 	for index, leg := range lost.Legs {
 		if uint32(terms.Ledgers[index]) == l.config.ID {
 			position := &wire.Command{Terms: terms, LegIndex: uint8(index), SetOff: leg.GetSetOff()}
-			err := swap.ValidateParties("payer", leg.GetPayer(), "payee", leg.GetPayee())
-			if len(leg.GetAllocations()) > 0 {
-				err = swap.ValidateLeg(leg, terms.Amount)
-			}
+			_, _, err := parseStoredLeg(leg, terms.Amount)
 			if err = cmp.Or(err, validatePosition(position, l.config.ID)); err != nil {
 				return terms, err
 			}
@@ -217,10 +213,16 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 		}
 		added := l.swaps.AddLeg(state, uint8(index))
 		added.IsSetOff, added.IsPairLeg = source.SetOff, len(source.Allocations) == 0
+		// validateLostLegs has parsed the leg. The other ledger's claim proves the consent that a cash leg needs.
+		encoded, allocations, _ := parseStoredLeg(source, state.Amount)
+		if encoded.IsCashLeg() {
+			l.storeCashLeg(added, encoded)
+			// After a rejection, the leg lacks an account.
+			_, _ = l.openAccount(source.Payer)
+			_, _ = l.openAccount(source.Payee)
+		}
 		l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
-		var allocations []debts.NamedAllocation
-		err := parseLeg(&allocations, source.Payer, source.Payee, wire.AppendAllocationMessages(nil, source.Allocations), state.Amount)
-		if err != nil || added.Payer == compact.None || !added.IsPairLeg && !l.resolveAllocations(added, allocations) {
+		if added.Payer == compact.None || len(allocations) > 0 && !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
 		if reason := l.checkFundsAndDebts(state, added, 0, 0); reason != noRefusal {

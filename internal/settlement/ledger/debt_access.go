@@ -114,6 +114,9 @@ func (l *Ledger) reserveDebts(target *swaps.Leg, amount int64) {
 // moveAllocations applies move to each obligation of a leg. It or reserveDebts precedes each call of emitLeg once. The
 // caller schedules the payer's recheck.
 func (l *Ledger) moveAllocations(source *swaps.Leg, move debts.Move) {
+	if source.IsCashLeg() {
+		return
+	}
 	parts := l.getParts(source)
 	if move == debts.MoveRelease {
 		// A small obligation that returns to the window may displace a larger one.

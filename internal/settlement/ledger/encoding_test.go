@@ -28,6 +28,8 @@ type cancelCommand struct {
 func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 	command, role := &pb.LedgerCommand{}, machine.RoleGateway
 	switch typed := message.(type) {
+	case *pb.LedgerCommand:
+		command = typed
 	case *pb.PostCommand:
 		command.Kind = &pb.LedgerCommand_Post{Post: typed}
 	case *pb.RetireCommand:

@@ -71,9 +71,20 @@ type legTransition struct {
 
 // emitLeg follows moveAllocations or reserveDebts for source.
 func (l *Ledger) emitLeg(state *swaps.Swap, source *swaps.Leg, transition legTransition) {
-	record, payer := l.records.startLeg(&l.prefetcher), l.accounts.GetAccount(source.Payer)
+	if source.IsCashLeg() {
+		l.emitCashLeg(state, source, transition)
+		return
+	}
+	record := l.records.startLeg(&l.prefetcher)
+	l.fillLegRecord(record, state, source, transition, l.records.keepString(l.swaps.GetSubmissionID(state)))
+	l.records.finishLeg(source.Payer)
+}
+
+// fillLegRecord overwrites all but what a debts.MoveResult has.
+func (l *Ledger) fillLegRecord(record *journal.Leg, state *swaps.Swap, source *swaps.Leg, transition legTransition, submissionID string) {
+	payer := l.accounts.GetAccount(source.Payer)
 	record.Payer, record.Payee = uint32(source.Payer), uint32(source.Payee)
-	state.FillTerms(&record.Terms, l.records.keepString(l.swaps.GetSubmissionID(state)))
+	state.FillTerms(&record.Terms, submissionID)
 	record.State, record.PreviousState, record.Cause = source.GetState(), transition.previousState, transition.cause
 	record.Reason, record.LegIndex, record.SetOff = pb.RefusalReason(source.Reason), source.LegIndex, source.IsSetOff
 	record.AwaitsPayer, record.AwaitedLedgers = source.AwaitsPayer, source.AwaitedLedgers
@@ -83,5 +94,4 @@ func (l *Ledger) emitLeg(state *swaps.Swap, source *swaps.Leg, transition legTra
 	if transition.secret != nil {
 		record.Secret = *transition.secret
 	}
-	l.records.finishLeg(source.Payer)
 }

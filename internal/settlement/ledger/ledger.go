@@ -84,6 +84,7 @@ type Ledger struct {
 	// approvalThreshold is that of pb.LedgerStatus. approvals is keyed by pb.Approval.id.
 	approvalThreshold int64
 	approvals         pending.Table[pb.PendingApproval]
+	cashLegs          cashLegState
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
 
@@ -141,6 +142,7 @@ func newEmpty(config Config) *Ledger {
 		laterChanges: map[dayAccount]int64{},
 		heldSwaps:    map[int32]struct{}{},
 		queues:       map[int32]*waitQueue{},
+		cashLegs:     newCashLegState(),
 
 		lossAcceptedBeforeMS: swap.UnknownLossTimeMS,
 	}
@@ -289,6 +291,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
 			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
+	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob:
+		return l.applyCashLegCommand(command)
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.configureUnlessChanged(command)
 	case *pb.LedgerCommand_AnnounceLedger:

@@ -51,7 +51,7 @@ func (l *Ledger) setLegState(state *swaps.Swap, target *swaps.Leg, legState pb.L
 		l.markForArchiving(owner)
 	}
 	state.MoveLeg(target, legState)
-	target.AwaitsPayer = legState == pb.LegReserved && l.accounts.GetAccount(target.Payer).IsSelfLocking()
+	target.AwaitsPayer = legState == pb.LegReserved && l.accounts.GetAccount(target.Payer).IsSelfLocking() && !target.IsCashLeg()
 	owner.IsChanged = true
 	l.updateTimer(state)
 	if l.notify {

@@ -26,6 +26,7 @@ type Loader struct {
 	closePayments    *pb.ClosePayments
 	intradayPayments *pb.IntradayPayments
 	debts            *debts.Loader
+	cashLegs         *pb.CashLegState
 }
 
 // NewLoader returns a loader whose FinishLoading replaces the state of target.
@@ -74,7 +75,8 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	return &Loader{
 		target: target, loaded: l, closePayments: header.ClosePayments, intradayPayments: header.IntradayPayments,
-		debts: l.debts.NewLoader(&l.accounts, status.PostedObligationCount, status.DischargedObligationCount),
+		cashLegs: header.CashLegs,
+		debts:    l.debts.NewLoader(&l.accounts, status.PostedObligationCount, status.DischargedObligationCount),
 	}, nil
 }
 
@@ -159,6 +161,7 @@ func (d *Loader) FinishLoading() error {
 	}
 	l.loadClosePayments(d.closePayments)
 	l.loadIntradayPayments(d.intradayPayments)
+	l.loadCashLegs(d.cashLegs)
 	l.debts.ResetEntryCounts()
 	*d.target = *l
 	return nil

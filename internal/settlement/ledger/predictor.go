@@ -143,6 +143,11 @@ func (p *Predictor) addCommand(command *pb.LedgerCommand, cursor uint64) {
 		p.addKey(writeKey{kind: keyOfAccount, debtor: kind.ConfigureAccount.Participant}, cursor)
 	case *pb.LedgerCommand_UpdateSettings:
 		p.addKey(writeKey{kind: keyOfAccount, debtor: kind.UpdateSettings.Participant}, cursor)
+	case *pb.LedgerCommand_PostTrade:
+		// As for a transfer.
+		p.addKey(writeKey{kind: keyOfPair, debtor: kind.PostTrade.Party}, cursor)
+		p.addKey(writeKey{kind: keyOfPair, debtor: kind.PostTrade.Counterparty}, cursor)
+	case *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob:
 	case *pb.LedgerCommand_Transfer:
 		// It may open an account, and so counts toward the pending keys.
 		p.addKey(writeKey{kind: keyOfPair, debtor: kind.Transfer.Payee}, cursor)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -34,6 +35,7 @@ type preparedCommand struct {
 	idHash uint64
 	// repeatsTerms is true if the preceding command of the chunk is a valid Reserve with the same terms.
 	repeatsTerms bool
+	isCashLeg    bool
 }
 
 // preparedWrite is a gateway's write. Unless it is a post, only Write is set.
@@ -155,7 +157,9 @@ func (p *preparer) prepareReserve(
 	if !command.repeatsTerms {
 		command.err = terms.Validate()
 	}
-	if command.err == nil {
+	if command.isCashLeg = command.Allocations.IsCashLeg() && p.version >= machine.VersionCashLegs; command.isCashLeg {
+		command.err = cmp.Or(command.err, parseCashLeg(command.Payer, command.Payee, command.Allocations, terms.Amount))
+	} else if command.err == nil {
 		start := len(*allocations)
 		command.err = parseLeg(allocations, command.Payer, command.Payee, command.Allocations, terms.Amount)
 		command.allocations = (*allocations)[start:]

@@ -105,6 +105,10 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		return l.readSwapEvidence(kind.HeldSwaps, result)
 	case *pb.LedgerQuery_ClaimedSwaps:
 		return l.listClaimedSwaps(kind.ClaimedSwaps, result)
+	case *pb.LedgerQuery_Trades:
+		return l.readTrades(kind.Trades, result)
+	case *pb.LedgerQuery_Liquidity:
+		step = l.readLiquidity(kind.Liquidity, result)
 	case *pb.LedgerQuery_ParticipantEvents:
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:

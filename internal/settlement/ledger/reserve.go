@@ -49,9 +49,13 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *swaps.Leg) s
 	added := l.swaps.AddLeg(state, command.LegIndex)
 	added.IsSetOff, added.IsPairLeg, added.LocksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
 	added.WaitUntilMS = min(command.WaitUntilMS, state.LeaseUntilMS)
+	if prepared.isCashLeg {
+		l.storeCashLeg(added, command.Allocations)
+		l.openPayeeAccount(added, command.Payer, command.Payee)
+	}
 	l.setParties(added, command.Payer, command.Payee, &prepared.parties)
 	isResolved := added.Payer != compact.None
-	if !added.IsPairLeg {
+	if len(prepared.allocations) > 0 {
 		isResolved = l.resolveAllocations(added, prepared.allocations)
 	}
 
@@ -95,6 +99,8 @@ func (l *Ledger) checkNewLeg(state *swaps.Swap, target *swaps.Leg, isResolved bo
 		return refusal
 	case state.IsCancelled || l.timeMS >= state.LeaseUntilMS || l.mayHaveMissedLockReport(state):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+	case !isResolved && target.IsCashLeg():
+		return l.explainMissingAccount(target)
 	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
@@ -121,6 +127,8 @@ func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash in
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case l.paused || l.awaitsCompletion || l.isRetired():
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
+	case target.IsCashLeg():
+		return l.checkCashLeg(state, target, earmarkedCash)
 	}
 	return l.checkFundsAndDebts(state, target, earmarkedCash, l.accounts.GetCashReserve(target.Payer))
 }
@@ -155,6 +163,9 @@ func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmar
 
 // checkDebts is the part of checkLeg that concerns the obligations.
 func (l *Ledger) checkDebts(target *swaps.Leg, legAmount int64) (reason pb.RefusalReason) {
+	if target.IsCashLeg() {
+		return noRefusal
+	}
 	partition := l.findLegPair(target)
 	if partition == nil {
 		return noRefusal
@@ -191,7 +202,7 @@ func (l *Ledger) checkDebts(target *swaps.Leg, legAmount int64) (reason pb.Refus
 func (l *Ledger) grantLeg(state *swaps.Swap, target *swaps.Leg) {
 	l.reserveDebts(target, state.Amount)
 	payer := l.changeFunds(target.Payer, accounts.Funds{Reserved: target.GetCash(state)})
-	if target.LocksOnGrant && !payer.IsSelfLocking() {
+	if target.LocksOnGrant && (!payer.IsSelfLocking() || target.IsCashLeg()) {
 		l.lockLeg(state, target, legTransition{})
 		return
 	}

@@ -71,6 +71,9 @@ func (l *Ledger) listHoldings() (holdings []string) {
 	if openCount := l.debts.GetOpenCount(); openCount > 0 {
 		holdings = append(holdings, fmt.Sprintf("open_obligation_count=%d", openCount))
 	}
+	if openCount, _ := l.cashLegs.trades.GetCounts(); openCount > 0 {
+		holdings = append(holdings, fmt.Sprintf("open_trade_count=%d", openCount))
+	}
 	counts := &l.totals.legCounts
 	if legCount := counts[pb.LegQueued] + counts[pb.LegReserved] + counts[pb.LegLocked]; legCount > 0 {
 		holdings = append(holdings, fmt.Sprintf("open_leg_count=%d with escrow_total=%d", legCount, l.accounts.GetTotals().Escrowed))

@@ -36,6 +36,7 @@ func (l *Ledger) checkUnreadRemovals(write *wire.Write, readSequence uint64) *pb
 	_ = command.UnmarshalVT(write.Command)
 	for _, name := range [...]string{
 		write.Post.Debtor, write.Post.Creditor,
+		command.GetPostTrade().GetParty(), command.GetPostTrade().GetCounterparty(),
 		command.GetTransfer().GetPayee(), command.GetConfigureAccount().GetParticipant(),
 	} {
 		if command.Rejection == nil && l.revocations.IsRemovedAfter(name, readSequence) {

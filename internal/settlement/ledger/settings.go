@@ -23,6 +23,7 @@ func (l *Ledger) updateSettings(command *pb.UpdateSettingsCommand) *pb.LedgerRes
 	previous := l.accounts.GetSettings(number)
 	l.accounts.MergeSettings(number, command.Settings)
 	l.noteChangedSettings(number, previous)
+	l.noteMoveSettings(number, previous, command.Settings)
 	l.scheduleRecheck(number)
 	l.emitAccount(number, false)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}

@@ -39,7 +39,7 @@ func (w *snapshotWriter) writeBytes(number protowire.Number, value []byte) {
 func (l *Ledger) Snapshot() func(io.Writer) error {
 	header, peers, open := l.buildSnapshotHeader(), l.peers, l.captureOpenState()
 	view, encodeJournal := l.swaps.CaptureView(l.config.ID, open.accounts), l.journal.CaptureState()
-	laterChanges := maps.Clone(l.laterChanges)
+	laterChanges, encodeCashLegs := maps.Clone(l.laterChanges), l.captureCashLegs()
 	buckets := l.tombstones.EncodeBuckets()
 	return func(output io.Writer) error {
 		for ledger, source := range peers {
@@ -50,7 +50,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 				})
 			}
 		}
-		header.LaterChanges = encodeLaterChanges(laterChanges)
+		header.LaterChanges, header.CashLegs = encodeLaterChanges(laterChanges), encodeCashLegs()
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
 		writer.writeMessage(field.LedgerSnapshotHeader, header)
 		message := &pb.Account{}

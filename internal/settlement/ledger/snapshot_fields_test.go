@@ -44,6 +44,9 @@ var unstoredFields = []string{
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
 	"Table.totals", "totals.overdueLegCount",
+	"cashLegState.automaticCount", "cashLegState.alwaysCount",
+	// cash_leg_test.go restarts a ledger that has trades.
+	"cashLegState.trades",
 	// Only the counts of claimed and refunded legs are read.
 	"totals.legCounts",
 }

@@ -208,9 +208,10 @@ func buildLegEntries(participant string, event *pb.LegEvent) []*pb.StatementEntr
 			Amount:        allocation.Amount,
 			BalanceChange: sign * allocation.Amount,
 			Balance:       balance,
-			ObligationId:  allocation.ObligationId,
+			ObligationId:  swap.GetAllocationID(allocation),
 			CycleId:       swap.FormatCycleID(event.Terms.Hashlock),
 		}
+		swap.DescribePurpose(entries[index])
 	}
 	return entries
 }

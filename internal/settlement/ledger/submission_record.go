@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -38,9 +37,8 @@ func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swaps.Swap, 
 
 func (l *Ledger) addLegRecord(state *swaps.Swap, record *pb.LegRecord) error {
 	source, status := record.Leg, record.Status
-	var allocations []debts.NamedAllocation
-	encoded := wire.AppendAllocationMessages(nil, source.GetAllocations())
-	if err := parseLeg(&allocations, source.GetPayer(), source.GetPayee(), encoded, state.Amount); err != nil {
+	encoded, allocations, err := parseStoredLeg(source, state.Amount)
+	if err != nil {
 		return err
 	}
 	if status.GetLegIndex() >= uint32(state.HopCount) || status.GetState() < pb.LegQueued ||
@@ -56,6 +54,10 @@ func (l *Ledger) addLegRecord(state *swaps.Swap, record *pb.LegRecord) error {
 	added.IsSetOff, added.IsPairLeg, added.LocksOnGrant = source.SetOff, record.IsPairLeg, record.LockOnGrant
 	added.WaitUntilMS, added.QueueSequence = record.WaitUntilMs, record.QueueSequence
 	l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
+	if encoded.IsCashLeg() {
+		l.storeCashLeg(added, encoded)
+		return nil
+	}
 	isResolved := added.Payer != compact.None && !added.IsGranted()
 	if len(allocations) > 0 {
 		isResolved = l.resolveAllocations(added, allocations)

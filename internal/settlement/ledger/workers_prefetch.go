@@ -94,7 +94,7 @@ func (l *Ledger) advanceSwaps() {
 func (l *Ledger) advanceLegs() {
 	s := &l.prefetching
 	for _, source := range s.allocatedLegs {
-		if source.IsGranted() {
+		if source.IsGranted() && !source.IsCashLeg() {
 			s.debts.StartMove(l.debts.GetPartition(source.Payer), source.Pair, l.getParts(source))
 		}
 	}

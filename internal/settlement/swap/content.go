@@ -50,6 +50,6 @@ func matchesLeg(known, submitted *pb.Leg) bool {
 	}
 	return IsUnknownLeg(known) || known.Payer == submitted.Payer && known.Payee == submitted.Payee &&
 		slices.EqualFunc(known.Allocations, submitted.Allocations, func(left, right *pb.Allocation) bool {
-			return left.ObligationId == right.ObligationId && left.Amount == right.Amount
+			return GetAllocationID(left) == GetAllocationID(right) && left.Amount == right.Amount
 		})
 }

@@ -125,6 +125,8 @@ func describeAttempts(cycle *pb.Cycle, attempts []*attempt) {
 				Leg:    &pb.Leg{Ledger: reported.terms.Ledgers[index]},
 				Status: &pb.LegStatus{LegIndex: uint32(index)},
 			}
+		} else {
+			cycle.Amount = GetCycleAmount(reported.terms, record.Leg)
 		}
 		cycle.Legs = append(cycle.Legs, record.Leg)
 		cycle.LegStatuses = append(cycle.LegStatuses, record.Status)

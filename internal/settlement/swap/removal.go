@@ -2,7 +2,7 @@ package swap
 
 import pb "github.com/cervane/cervane/proto/cervane/v1"
 
-// CheckUnused fails if participant has funds or an open debt, in either direction, on the ledger of executeQuery.
+// CheckUnused fails if participant has funds, an open debt in either direction, a trade or a leg on the ledger of executeQuery.
 func CheckUnused(
 	participant, ledgerName string, executeQuery func(*pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error),
 ) *pb.Error {
@@ -17,6 +17,9 @@ func CheckUnused(
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"participant=%q has open_obligation_count=%d on %s, expected 0", participant, count, ledgerName)
 	}
+	if err := checkNoCashLegs(participant, ledgerName, executeQuery); err != nil {
+		return err
+	}
 	accounts := &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Participant: participant}}
 	result, err = executeQuery(&pb.LedgerQuery{Kind: accounts})
 	if result.GetHasPendingWithdrawal() {
@@ -29,6 +32,27 @@ func CheckUnused(
 				"participant=%q has balance=%d and escrowed=%d on %s, expected 0",
 				participant, account.Balance, account.Escrowed, ledgerName)
 		}
+	}
+	return err
+}
+
+// checkNoCashLegs fails if participant has an open trade, or an open leg that would pay it.
+func checkNoCashLegs(participant, ledgerName string, executeQuery func(*pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error)) *pb.Error {
+	const code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	result, err := executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: &pb.TradesQuery{Participant: participant, Limit: 1}}})
+	switch {
+	case err.GetCode() == code:
+		// The previous release does not know the query, and has no cash legs.
+		return nil
+	case err != nil:
+		return err
+	case len(result.Trades) > 0:
+		return pb.NewError(code, "participant=%q has the open trade id=%q on %s, expected none", participant, result.Trades[0].Id, ledgerName)
+	}
+	result, err = executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: &pb.OpenSwapsQuery{Participant: participant, Limit: 1}}})
+	if len(result.GetSubmissions()) > 0 {
+		return pb.NewError(code, "participant=%q has an open leg of submission_id=%q on %s, expected none",
+			participant, result.Submissions[0].SubmissionId, ledgerName)
 	}
 	return err
 }

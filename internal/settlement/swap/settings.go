@@ -15,5 +15,11 @@ func ValidateSettings(change *pb.AccountSettings) *pb.Error {
 			return err
 		}
 	}
+	if mode := change.GetAutomaticMoves(); mode < 0 || mode > pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS {
+		return pb.NewError(code, "automatic_moves=%d, expected 0 to %d", mode, pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS)
+	}
+	if limit := change.GetProviderLimit(); limit != 0 {
+		return ValidateAmount("provider_limit", limit)
+	}
 	return nil
 }

@@ -115,6 +115,9 @@ func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
 	}
 	validator := AllocationValidator{LegAmount: amount}
 	for _, allocation := range leg.Allocations {
+		if allocation.GetPurpose() != nil {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "an allocation has a purpose, expected only obligation_id and amount")
+		}
 		if err := validator.AddAllocation(allocation.GetObligationId(), allocation.GetAmount()); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -19,7 +20,7 @@ func AppendAllocation[ID ~string | ~[]byte](encoded Allocations, obligationID ID
 // AppendAllocationMessages adds each of messages to encoded.
 func AppendAllocationMessages(encoded Allocations, messages []*pb.Allocation) Allocations {
 	for _, message := range messages {
-		encoded = AppendAllocation(encoded, message.GetObligationId(), message.GetAmount())
+		encoded = AppendAllocation(encoded, swap.GetAllocationID(message), message.GetAmount())
 	}
 	return encoded
 }
@@ -36,10 +37,25 @@ func (a Allocations) Iterate() iter.Seq2[string, int64] {
 	}
 }
 
+// GetFirst is the first result of Iterate.
+func (a Allocations) GetFirst() (id string, amount int64) {
+	d := newFieldDecoder(a)
+	return d.ReadString(), d.ReadInt()
+}
+
+// IsCashLeg reports whether the first allocation has a purpose in place of an obligation.
+func (a Allocations) IsCashLeg() bool {
+	if len(a) == 0 {
+		return false
+	}
+	id, _ := a.GetFirst()
+	return swap.IsPurposeID(id)
+}
+
 // BuildMessages returns a copy of the allocations.
 func (a Allocations) BuildMessages() (messages []*pb.Allocation) {
 	for obligationID, amount := range a.Iterate() {
-		messages = append(messages, &pb.Allocation{ObligationId: strings.Clone(obligationID), Amount: amount})
+		messages = append(messages, swap.SetAllocation(&pb.Allocation{}, strings.Clone(obligationID), amount))
 	}
 	return messages
 }

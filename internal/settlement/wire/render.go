@@ -29,7 +29,7 @@ func (r *Renderer) RenderLegs(submission *Submission, setOffLegs uint8) []*pb.Le
 			if usedCount == len(r.allocations) {
 				r.allocations = append(r.allocations, &pb.Allocation{})
 			}
-			r.allocations[usedCount].ObligationId, r.allocations[usedCount].Amount = obligationID, amount
+			swap.SetAllocation(r.allocations[usedCount], obligationID, amount)
 			usedCount++
 		}
 		leg.Ledger, leg.Payer, leg.Payee = uint32(source.Ledger), source.Payer, submission.GetPayee(index)

@@ -35,6 +35,15 @@ func (s *Submission) GetPayee(legIndex int) string {
 	return s.Legs[legIndex+1].Payer
 }
 
+// IsTrade reports whether the legs are the two sides of a trade.
+func (s *Submission) IsTrade() bool {
+	if s.HopCount != 2 || !s.Legs[0].Allocations.IsCashLeg() {
+		return false
+	}
+	id, _ := s.Legs[0].Allocations.GetFirst()
+	return swap.ParsePurposeID(id).GetTradeId() != ""
+}
+
 // SetMessage overwrites s with message, which has at most swap.MaxHops legs. It
 // encodes the allocations at the end of scratch, and returns the extended scratch.
 func (s *Submission) SetMessage(message *pb.CycleSubmission, scratch []byte) []byte {

@@ -846,6 +846,8 @@ type Write struct {
 	//	*Write_DecideWithdrawal
 	//	*Write_DecideApproval
 	//	*Write_SetApprovalThreshold
+	//	*Write_PostTrade
+	//	*Write_CancelTrade
 	//	*Write_Settings
 	//	*Write_Confirm
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
@@ -998,6 +1000,24 @@ func (x *Write) GetSetApprovalThreshold() *SetApprovalThresholdRequest {
 	return nil
 }
 
+func (x *Write) GetPostTrade() *PostTradeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_PostTrade); ok {
+			return x.PostTrade
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetCancelTrade() *CancelTradeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_CancelTrade); ok {
+			return x.CancelTrade
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetSettings() *UpdateAccountSettingsRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Write_Settings); ok {
@@ -1068,6 +1088,14 @@ type Write_SetApprovalThreshold struct {
 	SetApprovalThreshold *SetApprovalThresholdRequest `protobuf:"bytes,12,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
 }
 
+type Write_PostTrade struct {
+	PostTrade *PostTradeRequest `protobuf:"bytes,40,opt,name=post_trade,json=postTrade,proto3,oneof"`
+}
+
+type Write_CancelTrade struct {
+	CancelTrade *CancelTradeRequest `protobuf:"bytes,41,opt,name=cancel_trade,json=cancelTrade,proto3,oneof"`
+}
+
 type Write_Settings struct {
 	Settings *UpdateAccountSettingsRequest `protobuf:"bytes,30,opt,name=settings,proto3,oneof"`
 }
@@ -1100,6 +1128,10 @@ func (*Write_DecideApproval) isWrite_Kind() {}
 
 func (*Write_SetApprovalThreshold) isWrite_Kind() {}
 
+func (*Write_PostTrade) isWrite_Kind() {}
+
+func (*Write_CancelTrade) isWrite_Kind() {}
+
 func (*Write_Settings) isWrite_Kind() {}
 
 func (*Write_Confirm) isWrite_Kind() {}
@@ -1127,7 +1159,9 @@ type WriteResult struct {
 	// Set by request_withdrawal and decide_withdrawal. A duplicate has the state after the first write.
 	Withdrawal *Withdrawal `protobuf:"bytes,250,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	// Set by decide_approval, and with the error APPROVAL_PENDING.
-	Approval      *Approval `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
+	Approval *Approval `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
+	// Set by post_trade and cancel_trade.
+	Trade         *Trade `protobuf:"bytes,40,opt,name=trade,proto3" json:"trade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1269,13 @@ func (x *WriteResult) GetWithdrawal() *Withdrawal {
 func (x *WriteResult) GetApproval() *Approval {
 	if x != nil {
 		return x.Approval
+	}
+	return nil
+}
+
+func (x *WriteResult) GetTrade() *Trade {
+	if x != nil {
+		return x.Trade
 	}
 	return nil
 }
@@ -6457,7 +6498,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6523,7 +6564,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xb8\a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xbc\b\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +
@@ -6537,10 +6578,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x11decide_withdrawal\x18\n" +
 	" \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12L\n" +
 	"\x0fdecide_approval\x18\v \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12_\n" +
-	"\x16set_approval_threshold\x18\f \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12F\n" +
+	"\x16set_approval_threshold\x18\f \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12=\n" +
+	"\n" +
+	"post_trade\x18( \x01(\v2\x1c.cervane.v1.PostTradeRequestH\x00R\tpostTrade\x12C\n" +
+	"\fcancel_trade\x18) \x01(\v2\x1e.cervane.v1.CancelTradeRequestH\x00R\vcancelTrade\x12F\n" +
 	"\bsettings\x18\x1e \x01(\v2(.cervane.v1.UpdateAccountSettingsRequestH\x00R\bsettings\x12@\n" +
 	"\aconfirm\x18\x1f \x01(\v2$.cervane.v1.ConfirmObligationRequestH\x00R\aconfirmB\x06\n" +
-	"\x04kind\"\xce\x03\n" +
+	"\x04kind\"\xf7\x03\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
@@ -6556,7 +6600,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
 	"withdrawal\x121\n" +
-	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\">\n" +
+	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x12'\n" +
+	"\x05trade\x18( \x01(\v2\x11.cervane.v1.TradeR\x05trade\">\n" +
 	"\x11WriteBatchRequest\x12)\n" +
 	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"G\n" +
 	"\x12WriteBatchResponse\x121\n" +
@@ -6975,7 +7020,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x9d-\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xda0\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6998,7 +7043,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\rListApprovals\x12 .cervane.v1.ListApprovalsRequest\x1a!.cervane.v1.ListApprovalsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"WriteBatch\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12P\n" +
-	"\vWriteStream\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse(\x010\x01\x12B\n" +
+	"\vWriteStream\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse(\x010\x01\x12A\n" +
+	"\tMoveFunds\x12\x1c.cervane.v1.MoveFundsRequest\x1a\x11.cervane.v1.Cycle\"\x03\x90\x02\x02\x12V\n" +
+	"\fGetLiquidity\x12\x1f.cervane.v1.GetLiquidityRequest\x1a .cervane.v1.GetLiquidityResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\tPostTrade\x12\x1c.cervane.v1.PostTradeRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12K\n" +
+	"\vCancelTrade\x12\x1e.cervane.v1.CancelTradeRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x128\n" +
+	"\bGetTrade\x12\x14.cervane.v1.TradeKey\x1a\x11.cervane.v1.Trade\"\x03\x90\x02\x01\x12P\n" +
+	"\n" +
+	"ListTrades\x12\x1d.cervane.v1.ListTradesRequest\x1a\x1e.cervane.v1.ListTradesResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\vSubmitCycle\x12\x1b.cervane.v1.CycleSubmission\x1a\x11.cervane.v1.Cycle\"\x03\x90\x02\x02\x12V\n" +
 	"\fSubmitCycles\x12\x1f.cervane.v1.SubmitCyclesRequest\x1a .cervane.v1.SubmitCyclesResponse\"\x03\x90\x02\x02\x12Z\n" +
 	"\x11SubmitCycleStream\x12\x1f.cervane.v1.SubmitCyclesRequest\x1a .cervane.v1.SubmitCyclesResponse(\x010\x01\x12?\n" +
@@ -7170,49 +7222,58 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*DecideWithdrawalRequest)(nil),        // 94: cervane.v1.DecideWithdrawalRequest
 	(*DecideApprovalRequest)(nil),          // 95: cervane.v1.DecideApprovalRequest
 	(*SetApprovalThresholdRequest)(nil),    // 96: cervane.v1.SetApprovalThresholdRequest
-	(*UpdateAccountSettingsRequest)(nil),   // 97: cervane.v1.UpdateAccountSettingsRequest
-	(*ConfirmObligationRequest)(nil),       // 98: cervane.v1.ConfirmObligationRequest
-	(*Error)(nil),                          // 99: cervane.v1.Error
-	(*Obligation)(nil),                     // 100: cervane.v1.Obligation
-	(*Account)(nil),                        // 101: cervane.v1.Account
-	(ObligationState)(0),                   // 102: cervane.v1.ObligationState
-	(*Withdrawal)(nil),                     // 103: cervane.v1.Withdrawal
-	(*Approval)(nil),                       // 104: cervane.v1.Approval
-	(*CycleSubmission)(nil),                // 105: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 106: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 107: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 108: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 109: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 110: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 111: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 112: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 113: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 114: cervane.v1.CloseSchedule
-	(*TimeGap)(nil),                        // 115: cervane.v1.TimeGap
-	(StatementFormat)(0),                   // 116: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 117: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 118: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 119: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 120: cervane.v1.LegStatus
-	(*AcceptedLoss)(nil),                   // 121: cervane.v1.AcceptedLoss
-	(*LedgerStatus)(nil),                   // 122: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 123: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 124: cervane.v1.FinderStatus
-	(*MachineReport)(nil),                  // 125: cervane.v1.MachineReport
-	(*GetWithdrawalRequest)(nil),           // 126: cervane.v1.GetWithdrawalRequest
-	(*ListWithdrawalsRequest)(nil),         // 127: cervane.v1.ListWithdrawalsRequest
-	(*ListApprovalsRequest)(nil),           // 128: cervane.v1.ListApprovalsRequest
-	(*GetFundingAdviceRequest)(nil),        // 129: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 130: cervane.v1.ListOperatorActionsRequest
-	(*GetClosePreviewRequest)(nil),         // 131: cervane.v1.GetClosePreviewRequest
-	(*SetCloseScheduleRequest)(nil),        // 132: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 133: cervane.v1.ConfirmTimeRequest
-	(*ListWithdrawalsResponse)(nil),        // 134: cervane.v1.ListWithdrawalsResponse
-	(*ListApprovalsResponse)(nil),          // 135: cervane.v1.ListApprovalsResponse
-	(*FundingAdvice)(nil),                  // 136: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 137: cervane.v1.ListOperatorActionsResponse
-	(*GetClosePreviewResponse)(nil),        // 138: cervane.v1.GetClosePreviewResponse
-	(*LedgerEventBatch)(nil),               // 139: cervane.v1.LedgerEventBatch
+	(*PostTradeRequest)(nil),               // 97: cervane.v1.PostTradeRequest
+	(*CancelTradeRequest)(nil),             // 98: cervane.v1.CancelTradeRequest
+	(*UpdateAccountSettingsRequest)(nil),   // 99: cervane.v1.UpdateAccountSettingsRequest
+	(*ConfirmObligationRequest)(nil),       // 100: cervane.v1.ConfirmObligationRequest
+	(*Error)(nil),                          // 101: cervane.v1.Error
+	(*Obligation)(nil),                     // 102: cervane.v1.Obligation
+	(*Account)(nil),                        // 103: cervane.v1.Account
+	(ObligationState)(0),                   // 104: cervane.v1.ObligationState
+	(*Withdrawal)(nil),                     // 105: cervane.v1.Withdrawal
+	(*Approval)(nil),                       // 106: cervane.v1.Approval
+	(*Trade)(nil),                          // 107: cervane.v1.Trade
+	(*CycleSubmission)(nil),                // 108: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 109: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 110: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 111: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 112: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 113: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 114: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 115: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 116: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 117: cervane.v1.CloseSchedule
+	(*TimeGap)(nil),                        // 118: cervane.v1.TimeGap
+	(StatementFormat)(0),                   // 119: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 120: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 121: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 122: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 123: cervane.v1.LegStatus
+	(*AcceptedLoss)(nil),                   // 124: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 125: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 126: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 127: cervane.v1.FinderStatus
+	(*MachineReport)(nil),                  // 128: cervane.v1.MachineReport
+	(*GetWithdrawalRequest)(nil),           // 129: cervane.v1.GetWithdrawalRequest
+	(*ListWithdrawalsRequest)(nil),         // 130: cervane.v1.ListWithdrawalsRequest
+	(*ListApprovalsRequest)(nil),           // 131: cervane.v1.ListApprovalsRequest
+	(*MoveFundsRequest)(nil),               // 132: cervane.v1.MoveFundsRequest
+	(*GetLiquidityRequest)(nil),            // 133: cervane.v1.GetLiquidityRequest
+	(*TradeKey)(nil),                       // 134: cervane.v1.TradeKey
+	(*ListTradesRequest)(nil),              // 135: cervane.v1.ListTradesRequest
+	(*GetFundingAdviceRequest)(nil),        // 136: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 137: cervane.v1.ListOperatorActionsRequest
+	(*GetClosePreviewRequest)(nil),         // 138: cervane.v1.GetClosePreviewRequest
+	(*SetCloseScheduleRequest)(nil),        // 139: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 140: cervane.v1.ConfirmTimeRequest
+	(*ListWithdrawalsResponse)(nil),        // 141: cervane.v1.ListWithdrawalsResponse
+	(*ListApprovalsResponse)(nil),          // 142: cervane.v1.ListApprovalsResponse
+	(*GetLiquidityResponse)(nil),           // 143: cervane.v1.GetLiquidityResponse
+	(*ListTradesResponse)(nil),             // 144: cervane.v1.ListTradesResponse
+	(*FundingAdvice)(nil),                  // 145: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 146: cervane.v1.ListOperatorActionsResponse
+	(*GetClosePreviewResponse)(nil),        // 147: cervane.v1.GetClosePreviewResponse
+	(*LedgerEventBatch)(nil),               // 148: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -7228,207 +7289,222 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	94,  // 10: cervane.v1.Write.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
 	95,  // 11: cervane.v1.Write.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
 	96,  // 12: cervane.v1.Write.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	97,  // 13: cervane.v1.Write.settings:type_name -> cervane.v1.UpdateAccountSettingsRequest
-	98,  // 14: cervane.v1.Write.confirm:type_name -> cervane.v1.ConfirmObligationRequest
-	99,  // 15: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	100, // 16: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	101, // 17: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	102, // 18: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
-	103, // 19: cervane.v1.WriteResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	104, // 20: cervane.v1.WriteResult.approval:type_name -> cervane.v1.Approval
-	10,  // 21: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
-	11,  // 22: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	105, // 23: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	99,  // 24: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	106, // 25: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
-	15,  // 26: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	107, // 27: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
-	0,   // 28: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	106, // 29: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	102, // 30: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	108, // 31: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	100, // 32: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	109, // 33: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	110, // 34: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	100, // 35: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	111, // 36: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	101, // 37: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	112, // 38: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	113, // 39: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	114, // 40: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	115, // 41: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	116, // 42: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	117, // 43: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	118, // 44: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	119, // 45: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	120, // 46: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	45,  // 47: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	120, // 48: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	92,  // 49: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	106, // 50: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 51: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	57,  // 52: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	121, // 53: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	61,  // 54: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
-	57,  // 55: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	60,  // 56: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	122, // 57: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	60,  // 58: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	123, // 59: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	124, // 60: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	62,  // 61: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	63,  // 62: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	64,  // 63: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	125, // 64: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
-	99,  // 65: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	69,  // 66: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	74,  // 67: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	101, // 68: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 69: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	55,  // 70: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	55,  // 71: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	86,  // 72: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 73: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 74: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 75: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 76: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 77: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 78: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 79: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	98,  // 80: cervane.v1.ClearingService.ConfirmObligation:input_type -> cervane.v1.ConfirmObligationRequest
-	97,  // 81: cervane.v1.ClearingService.UpdateAccountSettings:input_type -> cervane.v1.UpdateAccountSettingsRequest
-	8,   // 82: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 83: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 84: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	93,  // 85: cervane.v1.ClearingService.RequestWithdrawal:input_type -> cervane.v1.WithdrawalRequest
-	94,  // 86: cervane.v1.ClearingService.DecideWithdrawal:input_type -> cervane.v1.DecideWithdrawalRequest
-	126, // 87: cervane.v1.ClearingService.GetWithdrawal:input_type -> cervane.v1.GetWithdrawalRequest
-	127, // 88: cervane.v1.ClearingService.ListWithdrawals:input_type -> cervane.v1.ListWithdrawalsRequest
-	96,  // 89: cervane.v1.ClearingService.SetApprovalThreshold:input_type -> cervane.v1.SetApprovalThresholdRequest
-	95,  // 90: cervane.v1.ClearingService.DecideApproval:input_type -> cervane.v1.DecideApprovalRequest
-	128, // 91: cervane.v1.ClearingService.ListApprovals:input_type -> cervane.v1.ListApprovalsRequest
-	12,  // 92: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 93: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	105, // 94: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 95: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 96: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 97: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 98: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 99: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 100: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 101: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 102: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 103: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 104: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	129, // 105: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 106: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 107: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 108: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 109: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 110: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	130, // 111: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 112: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	131, // 113: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
-	132, // 114: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	133, // 115: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 116: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 117: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 118: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 119: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 120: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 121: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 122: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 123: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 124: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 125: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 126: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 127: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 128: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 129: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 130: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 131: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 132: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 133: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 134: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 135: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 136: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 137: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 138: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 139: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 140: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 141: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 142: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 143: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 144: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 145: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 146: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 147: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 148: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
-	11,  // 149: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
-	11,  // 150: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 151: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 152: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11,  // 153: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
-	11,  // 154: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
-	103, // 155: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
-	134, // 156: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
-	11,  // 157: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
-	11,  // 158: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
-	135, // 159: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
-	13,  // 160: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 161: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	106, // 162: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 163: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 164: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	106, // 165: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 166: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	106, // 167: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	100, // 168: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 169: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	100, // 170: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 171: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 172: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	136, // 173: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 174: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	101, // 175: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 176: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	101, // 177: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 178: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	137, // 179: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	113, // 180: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	138, // 181: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
-	34,  // 182: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 183: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 184: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 185: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 186: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 187: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 188: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 189: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 190: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	139, // 191: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	139, // 192: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 193: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 194: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 195: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 196: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 197: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 198: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 199: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 200: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 201: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 202: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 203: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 204: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 205: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 206: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 207: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 208: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	141, // [141:209] is the sub-list for method output_type
-	73,  // [73:141] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	97,  // 13: cervane.v1.Write.post_trade:type_name -> cervane.v1.PostTradeRequest
+	98,  // 14: cervane.v1.Write.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
+	99,  // 15: cervane.v1.Write.settings:type_name -> cervane.v1.UpdateAccountSettingsRequest
+	100, // 16: cervane.v1.Write.confirm:type_name -> cervane.v1.ConfirmObligationRequest
+	101, // 17: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	102, // 18: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	103, // 19: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	104, // 20: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	105, // 21: cervane.v1.WriteResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	106, // 22: cervane.v1.WriteResult.approval:type_name -> cervane.v1.Approval
+	107, // 23: cervane.v1.WriteResult.trade:type_name -> cervane.v1.Trade
+	10,  // 24: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
+	11,  // 25: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
+	108, // 26: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	101, // 27: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	109, // 28: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	15,  // 29: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
+	110, // 30: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	0,   // 31: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
+	109, // 32: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	104, // 33: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	111, // 34: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	102, // 35: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	112, // 36: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	113, // 37: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	102, // 38: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	114, // 39: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	103, // 40: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	115, // 41: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	116, // 42: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	117, // 43: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	118, // 44: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	119, // 45: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	120, // 46: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	121, // 47: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	122, // 48: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	123, // 49: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	45,  // 50: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	123, // 51: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	92,  // 52: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	109, // 53: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 54: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	57,  // 55: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	124, // 56: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	61,  // 57: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	57,  // 58: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	60,  // 59: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	125, // 60: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	60,  // 61: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	126, // 62: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	127, // 63: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	62,  // 64: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	63,  // 65: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	64,  // 66: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	128, // 67: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
+	101, // 68: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	69,  // 69: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	74,  // 70: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	103, // 71: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 72: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	55,  // 73: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	55,  // 74: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	86,  // 75: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 76: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 77: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 78: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 79: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 80: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 81: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 82: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	100, // 83: cervane.v1.ClearingService.ConfirmObligation:input_type -> cervane.v1.ConfirmObligationRequest
+	99,  // 84: cervane.v1.ClearingService.UpdateAccountSettings:input_type -> cervane.v1.UpdateAccountSettingsRequest
+	8,   // 85: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 86: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 87: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	93,  // 88: cervane.v1.ClearingService.RequestWithdrawal:input_type -> cervane.v1.WithdrawalRequest
+	94,  // 89: cervane.v1.ClearingService.DecideWithdrawal:input_type -> cervane.v1.DecideWithdrawalRequest
+	129, // 90: cervane.v1.ClearingService.GetWithdrawal:input_type -> cervane.v1.GetWithdrawalRequest
+	130, // 91: cervane.v1.ClearingService.ListWithdrawals:input_type -> cervane.v1.ListWithdrawalsRequest
+	96,  // 92: cervane.v1.ClearingService.SetApprovalThreshold:input_type -> cervane.v1.SetApprovalThresholdRequest
+	95,  // 93: cervane.v1.ClearingService.DecideApproval:input_type -> cervane.v1.DecideApprovalRequest
+	131, // 94: cervane.v1.ClearingService.ListApprovals:input_type -> cervane.v1.ListApprovalsRequest
+	12,  // 95: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 96: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	132, // 97: cervane.v1.ClearingService.MoveFunds:input_type -> cervane.v1.MoveFundsRequest
+	133, // 98: cervane.v1.ClearingService.GetLiquidity:input_type -> cervane.v1.GetLiquidityRequest
+	97,  // 99: cervane.v1.ClearingService.PostTrade:input_type -> cervane.v1.PostTradeRequest
+	98,  // 100: cervane.v1.ClearingService.CancelTrade:input_type -> cervane.v1.CancelTradeRequest
+	134, // 101: cervane.v1.ClearingService.GetTrade:input_type -> cervane.v1.TradeKey
+	135, // 102: cervane.v1.ClearingService.ListTrades:input_type -> cervane.v1.ListTradesRequest
+	108, // 103: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 104: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 105: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 106: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 107: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 108: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 109: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 110: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 111: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 112: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 113: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	136, // 114: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 115: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 116: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 117: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 118: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 119: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	137, // 120: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 121: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	138, // 122: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
+	139, // 123: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	140, // 124: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 125: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 126: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 127: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 128: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 129: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 130: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 131: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 132: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 133: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 134: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 135: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 136: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 137: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 138: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 139: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 140: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 141: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 142: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 143: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 144: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 145: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 146: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 147: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 148: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 149: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 150: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 151: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 152: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 153: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 154: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 155: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 156: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 157: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 158: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 159: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 160: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 161: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11,  // 162: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
+	11,  // 163: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
+	105, // 164: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
+	141, // 165: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
+	11,  // 166: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
+	11,  // 167: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
+	142, // 168: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
+	13,  // 169: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 170: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	109, // 171: cervane.v1.ClearingService.MoveFunds:output_type -> cervane.v1.Cycle
+	143, // 172: cervane.v1.ClearingService.GetLiquidity:output_type -> cervane.v1.GetLiquidityResponse
+	11,  // 173: cervane.v1.ClearingService.PostTrade:output_type -> cervane.v1.WriteResult
+	11,  // 174: cervane.v1.ClearingService.CancelTrade:output_type -> cervane.v1.WriteResult
+	107, // 175: cervane.v1.ClearingService.GetTrade:output_type -> cervane.v1.Trade
+	144, // 176: cervane.v1.ClearingService.ListTrades:output_type -> cervane.v1.ListTradesResponse
+	109, // 177: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 178: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 179: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	109, // 180: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 181: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	109, // 182: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	102, // 183: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 184: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	102, // 185: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 186: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 187: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	145, // 188: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 189: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	103, // 190: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 191: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	103, // 192: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 193: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	146, // 194: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	116, // 195: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	147, // 196: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
+	34,  // 197: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 198: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 199: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 200: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 201: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 202: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 203: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 204: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 205: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	148, // 206: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	148, // 207: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 208: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 209: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 210: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 211: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 212: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 213: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 214: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 215: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 216: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 217: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 218: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 219: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 220: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 221: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 222: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 223: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	150, // [150:224] is the sub-list for method output_type
+	76,  // [76:150] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -7447,6 +7523,8 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_machine_report_proto_init()
 	file_cervane_v1_preview_proto_init()
 	file_cervane_v1_settings_proto_init()
+	file_cervane_v1_moves_proto_init()
+	file_cervane_v1_trades_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*Write_Post)(nil),
@@ -7461,6 +7539,8 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_DecideWithdrawal)(nil),
 		(*Write_DecideApproval)(nil),
 		(*Write_SetApprovalThreshold)(nil),
+		(*Write_PostTrade)(nil),
+		(*Write_CancelTrade)(nil),
 		(*Write_Settings)(nil),
 		(*Write_Confirm)(nil),
 	}

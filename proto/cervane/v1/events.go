@@ -10,6 +10,8 @@ func (e *LedgerEvent) GetParties() (first, second string) {
 		return kind.Transfer.GetPayer(), kind.Transfer.GetPayee()
 	case *LedgerEvent_Leg:
 		return kind.Leg.GetLeg().GetPayer(), kind.Leg.GetLeg().GetPayee()
+	case *LedgerEvent_Trade:
+		return kind.Trade.GetFirst().GetPayer(), kind.Trade.GetSecond().GetPayer()
 	case *LedgerEvent_Account:
 		return kind.Account.GetParticipant(), ""
 	case *LedgerEvent_Withdrawal:

@@ -501,6 +501,7 @@ type LedgerEvent struct {
 	//	*LedgerEvent_Leg
 	//	*LedgerEvent_Account
 	//	*LedgerEvent_Paused
+	//	*LedgerEvent_Trade
 	//	*LedgerEvent_Withdrawal
 	//	*LedgerEvent_Approval
 	//	*LedgerEvent_ApprovalThreshold
@@ -600,6 +601,15 @@ func (x *LedgerEvent) GetPaused() bool {
 	return false
 }
 
+func (x *LedgerEvent) GetTrade() *Trade {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_Trade); ok {
+			return x.Trade
+		}
+	}
+	return nil
+}
+
 func (x *LedgerEvent) GetWithdrawal() *Withdrawal {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerEvent_Withdrawal); ok {
@@ -660,6 +670,11 @@ type LedgerEvent_Paused struct {
 	Paused bool `protobuf:"varint,6,opt,name=paused,proto3,oneof"`
 }
 
+type LedgerEvent_Trade struct {
+	// A trade was posted, matched, paid or cancelled, or a party asked for its cancellation.
+	Trade *Trade `protobuf:"bytes,20,opt,name=trade,proto3,oneof"`
+}
+
 type LedgerEvent_Withdrawal struct {
 	// A withdrawal has become pending, confirmed or voided. If that moves funds, the preceding event is the transfer.
 	Withdrawal *Withdrawal `protobuf:"bytes,8,opt,name=withdrawal,proto3,oneof"`
@@ -684,6 +699,8 @@ func (*LedgerEvent_Leg) isLedgerEvent_Kind() {}
 func (*LedgerEvent_Account) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_Trade) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Withdrawal) isLedgerEvent_Kind() {}
 
@@ -1395,7 +1412,9 @@ type StatementEntry struct {
 	Reference      string `protobuf:"bytes,20,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string `protobuf:"bytes,21,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
 	// The operator whose write made the entry, or empty.
-	Operator      string `protobuf:"bytes,22,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator string `protobuf:"bytes,22,opt,name=operator,proto3" json:"operator,omitempty"`
+	// Set for a leg of a trade. Its reference is "trade" and this ID, and that of a move's leg is "move".
+	TradeId       string `protobuf:"bytes,40,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1529,13 @@ func (x *StatementEntry) GetCounterpartyId() string {
 func (x *StatementEntry) GetOperator() string {
 	if x != nil {
 		return x.Operator
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
 	}
 	return ""
 }
@@ -1701,7 +1727,7 @@ var File_cervane_v1_events_proto protoreflect.FileDescriptor
 const file_cervane_v1_events_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/events.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xf7\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xf7\x01\n" +
 	"\x10LedgerEventBatch\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
@@ -1710,7 +1736,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x06events\x18\x05 \x03(\v2\x17.cervane.v1.LedgerEventR\x06events\x12!\n" +
 	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\xe3\x03\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\x8e\x04\n" +
 	"\vLedgerEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +
@@ -1719,7 +1745,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x19.cervane.v1.TransferEventH\x00R\btransfer\x12(\n" +
 	"\x03leg\x18\x04 \x01(\v2\x14.cervane.v1.LegEventH\x00R\x03leg\x12/\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
-	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x128\n" +
+	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x12)\n" +
+	"\x05trade\x18\x14 \x01(\v2\x11.cervane.v1.TradeH\x00R\x05trade\x128\n" +
 	"\n" +
 	"withdrawal\x18\b \x01(\v2\x16.cervane.v1.WithdrawalH\x00R\n" +
 	"withdrawal\x122\n" +
@@ -1796,7 +1823,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	" \x03(\v2\x1e.cervane.v1.ObligationProgressR\vobligations\x12\x16\n" +
 	"\x06secret\x18\v \x01(\fR\x06secret\x12\x19\n" +
 	"\bcycle_id\x18\f \x01(\tR\acycleId\x12:\n" +
-	"\fhidden_party\x18\r \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"\x93\x03\n" +
+	"\fhidden_party\x18\r \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"\xae\x03\n" +
 	"\x0eStatementEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cervane.v1.EntryKindR\x04kind\x12\"\n" +
@@ -1810,7 +1837,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x1c\n" +
 	"\treference\x18\x14 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x15 \x01(\tR\x0ecounterpartyId\x12\x1a\n" +
-	"\boperator\x18\x16 \x01(\tR\boperator\"\xcd\x01\n" +
+	"\boperator\x18\x16 \x01(\tR\boperator\x12\x19\n" +
+	"\btrade_id\x18( \x01(\tR\atradeId\"\xcd\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
@@ -1909,14 +1937,15 @@ var file_cervane_v1_events_proto_goTypes = []any{
 	(*Statement)(nil),          // 15: cervane.v1.Statement
 	(*ObligationPayment)(nil),  // 16: cervane.v1.ObligationPayment
 	(*Account)(nil),            // 17: cervane.v1.Account
-	(*Actor)(nil),              // 18: cervane.v1.Actor
-	(*Obligation)(nil),         // 19: cervane.v1.Obligation
-	(ActionKind)(0),            // 20: cervane.v1.ActionKind
-	(*Error)(nil),              // 21: cervane.v1.Error
-	(*SwapTerms)(nil),          // 22: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 23: cervane.v1.Leg
-	(*LegStatus)(nil),          // 24: cervane.v1.LegStatus
-	(LegState)(0),              // 25: cervane.v1.LegState
+	(*Trade)(nil),              // 18: cervane.v1.Trade
+	(*Actor)(nil),              // 19: cervane.v1.Actor
+	(*Obligation)(nil),         // 20: cervane.v1.Obligation
+	(ActionKind)(0),            // 21: cervane.v1.ActionKind
+	(*Error)(nil),              // 22: cervane.v1.Error
+	(*SwapTerms)(nil),          // 23: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 24: cervane.v1.Leg
+	(*LegStatus)(nil),          // 25: cervane.v1.LegStatus
+	(LegState)(0),              // 26: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
@@ -1924,31 +1953,32 @@ var file_cervane_v1_events_proto_depIdxs = []int32{
 	9,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
 	13, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
 	17, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
-	10, // 5: cervane.v1.LedgerEvent.withdrawal:type_name -> cervane.v1.Withdrawal
-	11, // 6: cervane.v1.LedgerEvent.approval:type_name -> cervane.v1.Approval
-	18, // 7: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
-	1,  // 8: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	19, // 9: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	0,  // 10: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	2,  // 11: cervane.v1.Withdrawal.state:type_name -> cervane.v1.WithdrawalState
-	3,  // 12: cervane.v1.Approval.state:type_name -> cervane.v1.ApprovalState
-	18, // 13: cervane.v1.Approval.requester:type_name -> cervane.v1.Actor
-	20, // 14: cervane.v1.Approval.kind:type_name -> cervane.v1.ActionKind
-	21, // 15: cervane.v1.Approval.error:type_name -> cervane.v1.Error
-	22, // 16: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	23, // 17: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	24, // 18: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	25, // 19: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
-	4,  // 20: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
-	12, // 21: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
-	0,  // 22: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	5,  // 23: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
-	14, // 24: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 5: cervane.v1.LedgerEvent.trade:type_name -> cervane.v1.Trade
+	10, // 6: cervane.v1.LedgerEvent.withdrawal:type_name -> cervane.v1.Withdrawal
+	11, // 7: cervane.v1.LedgerEvent.approval:type_name -> cervane.v1.Approval
+	19, // 8: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
+	1,  // 9: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
+	20, // 10: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	0,  // 11: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	2,  // 12: cervane.v1.Withdrawal.state:type_name -> cervane.v1.WithdrawalState
+	3,  // 13: cervane.v1.Approval.state:type_name -> cervane.v1.ApprovalState
+	19, // 14: cervane.v1.Approval.requester:type_name -> cervane.v1.Actor
+	21, // 15: cervane.v1.Approval.kind:type_name -> cervane.v1.ActionKind
+	22, // 16: cervane.v1.Approval.error:type_name -> cervane.v1.Error
+	23, // 17: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	24, // 18: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	25, // 19: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	26, // 20: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	4,  // 21: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
+	12, // 22: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
+	0,  // 23: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	5,  // 24: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
+	14, // 25: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_events_proto_init() }
@@ -1957,6 +1987,7 @@ func file_cervane_v1_events_proto_init() {
 		return
 	}
 	file_cervane_v1_actions_proto_init()
+	file_cervane_v1_trades_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_events_proto_msgTypes[1].OneofWrappers = []any{
 		(*LedgerEvent_Obligation)(nil),
@@ -1964,6 +1995,7 @@ func file_cervane_v1_events_proto_init() {
 		(*LedgerEvent_Leg)(nil),
 		(*LedgerEvent_Account)(nil),
 		(*LedgerEvent_Paused)(nil),
+		(*LedgerEvent_Trade)(nil),
 		(*LedgerEvent_Withdrawal)(nil),
 		(*LedgerEvent_Approval)(nil),
 		(*LedgerEvent_ApprovalThreshold)(nil),

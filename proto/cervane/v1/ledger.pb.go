@@ -160,6 +160,9 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Abandon
 	//	*LedgerCommand_PayObligation
 	//	*LedgerCommand_HoldObligation
+	//	*LedgerCommand_PostTrade
+	//	*LedgerCommand_CancelTrade
+	//	*LedgerCommand_LeaseJob
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
@@ -320,6 +323,33 @@ func (x *LedgerCommand) GetHoldObligation() *HoldObligationCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_HoldObligation); ok {
 			return x.HoldObligation
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetPostTrade() *PostTradeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_PostTrade); ok {
+			return x.PostTrade
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetCancelTrade() *CancelTradeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_CancelTrade); ok {
+			return x.CancelTrade
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetLeaseJob() *JobLease {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_LeaseJob); ok {
+			return x.LeaseJob
 		}
 	}
 	return nil
@@ -559,6 +589,18 @@ type LedgerCommand_HoldObligation struct {
 	HoldObligation *HoldObligationCommand `protobuf:"bytes,15,opt,name=hold_obligation,json=holdObligation,proto3,oneof"`
 }
 
+type LedgerCommand_PostTrade struct {
+	PostTrade *PostTradeRequest `protobuf:"bytes,260,opt,name=post_trade,json=postTrade,proto3,oneof"`
+}
+
+type LedgerCommand_CancelTrade struct {
+	CancelTrade *CancelTradeRequest `protobuf:"bytes,261,opt,name=cancel_trade,json=cancelTrade,proto3,oneof"`
+}
+
+type LedgerCommand_LeaseJob struct {
+	LeaseJob *JobLease `protobuf:"bytes,262,opt,name=lease_job,json=leaseJob,proto3,oneof"`
+}
+
 type LedgerCommand_DecideWithdrawal struct {
 	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,250,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
 }
@@ -665,6 +707,12 @@ func (*LedgerCommand_Abandon) isLedgerCommand_Kind() {}
 func (*LedgerCommand_PayObligation) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_HoldObligation) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_PostTrade) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_CancelTrade) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_LeaseJob) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 
@@ -820,7 +868,9 @@ type LedgerResult struct {
 	// For a duplicate in a configuration query: the ledger_count of the first command, or 0 if it is not known.
 	FirstLedgerCount uint32 `protobuf:"varint,71,opt,name=first_ledger_count,json=firstLedgerCount,proto3" json:"first_ledger_count,omitempty"`
 	// Set with duplicate if the command's own request_id was new, and is now stored.
-	StoresId      bool        `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
+	StoresId bool `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
+	// Set by post_trade and cancel_trade.
+	Trade         *Trade      `protobuf:"bytes,260,opt,name=trade,proto3" json:"trade,omitempty"`
 	Withdrawal    *Withdrawal `protobuf:"bytes,250,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	Approval      *Approval   `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -932,6 +982,13 @@ func (x *LedgerResult) GetStoresId() bool {
 		return x.StoresId
 	}
 	return false
+}
+
+func (x *LedgerResult) GetTrade() *Trade {
+	if x != nil {
+		return x.Trade
+	}
+	return nil
 }
 
 func (x *LedgerResult) GetWithdrawal() *Withdrawal {
@@ -3106,6 +3163,8 @@ type LedgerQuery struct {
 	//	*LedgerQuery_ClaimedSwaps
 	//	*LedgerQuery_NotDuePairs
 	//	*LedgerQuery_ClosePreview
+	//	*LedgerQuery_Trades
+	//	*LedgerQuery_Liquidity
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3409,6 +3468,24 @@ func (x *LedgerQuery) GetClosePreview() *ClosePreviewQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetTrades() *TradesQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Trades); ok {
+			return x.Trades
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetLiquidity() *LiquidityQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Liquidity); ok {
+			return x.Liquidity
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -3557,6 +3634,16 @@ type LedgerQuery_ClosePreview struct {
 	ClosePreview *ClosePreviewQuery `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3,oneof"`
 }
 
+type LedgerQuery_Trades struct {
+	// Answered with trades and next_page_token.
+	Trades *TradesQuery `protobuf:"bytes,260,opt,name=trades,proto3,oneof"`
+}
+
+type LedgerQuery_Liquidity struct {
+	// Answered with liquidity.
+	Liquidity *LiquidityQuery `protobuf:"bytes,261,opt,name=liquidity,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -3614,6 +3701,10 @@ func (*LedgerQuery_ClaimedSwaps) isLedgerQuery_Kind() {}
 func (*LedgerQuery_NotDuePairs) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_ClosePreview) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Trades) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Liquidity) isLedgerQuery_Kind() {}
 
 // HeldSwapsQuery asks a ledger what it can prove about swaps that the refund guard holds on some ledger.
 type HeldSwapsQuery struct {
@@ -5251,9 +5342,11 @@ type LedgerQueryResult struct {
 	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
 	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// For a status query: the version of the latest entry. A replica of release 0.4.0 leaves it 0.
-	Version       uint32        `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
-	ClaimedSwaps  []*SwapTerms  `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
-	ClosePreview  *ClosePreview `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3" json:"close_preview,omitempty"`
+	Version       uint32           `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	ClaimedSwaps  []*SwapTerms     `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
+	ClosePreview  *ClosePreview    `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3" json:"close_preview,omitempty"`
+	Trades        []*Trade         `protobuf:"bytes,260,rep,name=trades,proto3" json:"trades,omitempty"`
+	Liquidity     *LiquidityResult `protobuf:"bytes,261,opt,name=liquidity,proto3" json:"liquidity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5557,6 +5650,20 @@ func (x *LedgerQueryResult) GetClaimedSwaps() []*SwapTerms {
 func (x *LedgerQueryResult) GetClosePreview() *ClosePreview {
 	if x != nil {
 		return x.ClosePreview
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetTrades() []*Trade {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetLiquidity() *LiquidityResult {
+	if x != nil {
+		return x.Liquidity
 	}
 	return nil
 }
@@ -6182,7 +6289,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x16cervane/v1/moves.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -6191,7 +6298,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xe8\x10\n" +
+	"writeCount\"\xa4\x12\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6204,7 +6311,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\a \x01(\v2\x18.cervane.v1.RevokedTokenH\x00R\vrevokeToken\x126\n" +
 	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x12I\n" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
-	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12S\n" +
+	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12>\n" +
+	"\n" +
+	"post_trade\x18\x84\x02 \x01(\v2\x1c.cervane.v1.PostTradeRequestH\x00R\tpostTrade\x12D\n" +
+	"\fcancel_trade\x18\x85\x02 \x01(\v2\x1e.cervane.v1.CancelTradeRequestH\x00R\vcancelTrade\x124\n" +
+	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
 	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12M\n" +
@@ -6237,7 +6348,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
 	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\x12!\n" +
 	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x124\n" +
-	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\xdc\x04\n" +
+	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\x86\x05\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -6251,7 +6362,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x16\n" +
 	"\x06resent\x18F \x01(\bR\x06resent\x12,\n" +
 	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\x12\x1b\n" +
-	"\tstores_id\x18H \x01(\bR\bstoresId\x127\n" +
+	"\tstores_id\x18H \x01(\bR\bstoresId\x12(\n" +
+	"\x05trade\x18\x84\x02 \x01(\v2\x11.cervane.v1.TradeR\x05trade\x127\n" +
 	"\n" +
 	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
 	"withdrawal\x121\n" +
@@ -6432,7 +6544,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xa4\x0e\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x95\x0f\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -6465,7 +6577,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwarded\x12E\n" +
 	"\rclaimed_swaps\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.ClaimedSwapsQueryH\x00R\fclaimedSwaps\x12C\n" +
 	"\rnot_due_pairs\x18\xc0\x02 \x01(\v2\x1c.cervane.v1.NotDuePairsQueryH\x00R\vnotDuePairs\x12E\n" +
-	"\rclose_preview\x18\xac\x02 \x01(\v2\x1d.cervane.v1.ClosePreviewQueryH\x00R\fclosePreviewB\x06\n" +
+	"\rclose_preview\x18\xac\x02 \x01(\v2\x1d.cervane.v1.ClosePreviewQueryH\x00R\fclosePreview\x122\n" +
+	"\x06trades\x18\x84\x02 \x01(\v2\x17.cervane.v1.TradesQueryH\x00R\x06trades\x12;\n" +
+	"\tliquidity\x18\x85\x02 \x01(\v2\x1a.cervane.v1.LiquidityQueryH\x00R\tliquidityB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\x0eHeldSwapsQuery\x12*\n" +
 	"\x05swaps\x18\x01 \x03(\v2\x14.cervane.v1.HeldSwapR\x05swaps\x12\x1e\n" +
@@ -6584,7 +6698,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf5\x0f\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xdd\x10\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6627,7 +6741,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
 	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\x12>\n" +
-	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\"\xa4\f\n" +
+	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12*\n" +
+	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
+	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xa4\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6779,38 +6895,45 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SwapRecord)(nil),                  // 63: cervane.v1.SwapRecord
 	(*LegRecord)(nil),                   // 64: cervane.v1.LegRecord
 	nil,                                 // 65: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DecideWithdrawalRequest)(nil),     // 66: cervane.v1.DecideWithdrawalRequest
-	(*DecideApprovalRequest)(nil),       // 67: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 68: cervane.v1.SetApprovalThresholdRequest
-	(*UpdateSettingsCommand)(nil),       // 69: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 70: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 71: cervane.v1.DayCommand
-	(*Error)(nil),                       // 72: cervane.v1.Error
-	(*Actor)(nil),                       // 73: cervane.v1.Actor
-	(*Obligation)(nil),                  // 74: cervane.v1.Obligation
-	(*Account)(nil),                     // 75: cervane.v1.Account
-	(*LegStatus)(nil),                   // 76: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 77: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 78: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 79: cervane.v1.DayResult
-	(*Withdrawal)(nil),                  // 80: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 81: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 82: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 83: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 84: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 85: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 86: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 87: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 88: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 89: cervane.v1.ClosePreviewQuery
-	(ObligationEligibility)(0),          // 90: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 91: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 92: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 93: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 94: cervane.v1.Position
-	(*DerivedRefusal)(nil),              // 95: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 96: cervane.v1.ClosePreview
-	(CycleStatus)(0),                    // 97: cervane.v1.CycleStatus
+	(*PostTradeRequest)(nil),            // 66: cervane.v1.PostTradeRequest
+	(*CancelTradeRequest)(nil),          // 67: cervane.v1.CancelTradeRequest
+	(*JobLease)(nil),                    // 68: cervane.v1.JobLease
+	(*DecideWithdrawalRequest)(nil),     // 69: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 70: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 71: cervane.v1.SetApprovalThresholdRequest
+	(*UpdateSettingsCommand)(nil),       // 72: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 73: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 74: cervane.v1.DayCommand
+	(*Error)(nil),                       // 75: cervane.v1.Error
+	(*Actor)(nil),                       // 76: cervane.v1.Actor
+	(*Obligation)(nil),                  // 77: cervane.v1.Obligation
+	(*Account)(nil),                     // 78: cervane.v1.Account
+	(*LegStatus)(nil),                   // 79: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 80: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 81: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 82: cervane.v1.DayResult
+	(*Trade)(nil),                       // 83: cervane.v1.Trade
+	(*Withdrawal)(nil),                  // 84: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 85: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 86: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 87: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 88: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 89: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 90: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 91: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 92: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 93: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 94: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 95: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 96: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 97: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 98: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 99: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 100: cervane.v1.Position
+	(*DerivedRefusal)(nil),              // 101: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 102: cervane.v1.ClosePreview
+	(*LiquidityResult)(nil),             // 103: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 104: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6826,125 +6949,133 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	66,  // 13: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
-	67,  // 14: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
-	68,  // 15: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	69,  // 16: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	70,  // 17: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
-	12,  // 18: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 19: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	71,  // 20: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	26,  // 21: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	25,  // 22: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	20,  // 23: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	29,  // 24: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	30,  // 25: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	31,  // 26: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	32,  // 27: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	28,  // 28: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	24,  // 29: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 30: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	72,  // 31: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 32: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	73,  // 33: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 34: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	72,  // 35: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	74,  // 36: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	75,  // 37: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	76,  // 38: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	77,  // 39: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	78,  // 40: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	79,  // 41: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	80,  // 42: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	81,  // 43: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	72,  // 44: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	75,  // 45: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	82,  // 46: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	77,  // 47: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	83,  // 48: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 49: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	19,  // 50: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	84,  // 51: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	85,  // 52: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	23,  // 53: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	22,  // 54: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	21,  // 55: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	33,  // 56: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	77,  // 57: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	41,  // 58: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	47,  // 59: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	48,  // 60: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	51,  // 61: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	52,  // 62: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	54,  // 63: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	44,  // 64: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	55,  // 65: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	56,  // 66: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	57,  // 67: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	58,  // 68: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	59,  // 69: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	42,  // 70: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	43,  // 71: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	86,  // 72: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	86,  // 73: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	87,  // 74: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	50,  // 75: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	88,  // 76: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	40,  // 77: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 78: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 79: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	35,  // 80: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	39,  // 81: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	53,  // 82: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	45,  // 83: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	89,  // 84: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	36,  // 85: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 86: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 87: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 88: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 89: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	78,  // 90: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	90,  // 91: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	49,  // 92: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	72,  // 93: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	61,  // 94: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	75,  // 95: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	74,  // 96: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	62,  // 97: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 98: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	91,  // 99: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	92,  // 100: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	46,  // 101: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	93,  // 102: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	94,  // 103: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	94,  // 104: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 105: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	80,  // 106: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	81,  // 107: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	82,  // 108: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 109: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	79,  // 110: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	95,  // 111: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 112: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 113: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 114: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 115: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	84,  // 116: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	96,  // 117: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	65,  // 118: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 119: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	63,  // 120: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	77,  // 121: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	97,  // 122: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	84,  // 123: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	64,  // 124: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	85,  // 125: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	76,  // 126: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	66,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
+	67,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
+	68,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
+	69,  // 16: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	70,  // 17: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	71,  // 18: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	72,  // 19: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	73,  // 20: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	12,  // 21: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 22: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	74,  // 23: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	26,  // 24: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	25,  // 25: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	20,  // 26: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	29,  // 27: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	30,  // 28: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	31,  // 29: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	32,  // 30: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	28,  // 31: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	24,  // 32: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 33: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	75,  // 34: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 35: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	76,  // 36: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 37: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	75,  // 38: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	77,  // 39: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	78,  // 40: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	79,  // 41: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	80,  // 42: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	81,  // 43: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	82,  // 44: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	83,  // 45: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
+	84,  // 46: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	85,  // 47: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	75,  // 48: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	78,  // 49: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	86,  // 50: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	80,  // 51: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	87,  // 52: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 53: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	19,  // 54: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	88,  // 55: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	89,  // 56: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	23,  // 57: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	22,  // 58: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	21,  // 59: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	33,  // 60: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	80,  // 61: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	41,  // 62: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	47,  // 63: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	48,  // 64: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	51,  // 65: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	52,  // 66: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	54,  // 67: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	44,  // 68: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	55,  // 69: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	56,  // 70: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	57,  // 71: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	58,  // 72: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	59,  // 73: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	42,  // 74: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	43,  // 75: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	90,  // 76: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	90,  // 77: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	91,  // 78: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	50,  // 79: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	92,  // 80: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	40,  // 81: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 82: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 83: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	35,  // 84: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	39,  // 85: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	53,  // 86: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	45,  // 87: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	93,  // 88: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	94,  // 89: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	95,  // 90: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	36,  // 91: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 92: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 93: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 94: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 95: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	81,  // 96: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	96,  // 97: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	49,  // 98: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	75,  // 99: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	61,  // 100: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	78,  // 101: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	77,  // 102: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	62,  // 103: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 104: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	97,  // 105: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	98,  // 106: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	46,  // 107: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	99,  // 108: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	100, // 109: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	100, // 110: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 111: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	84,  // 112: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	85,  // 113: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	86,  // 114: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 115: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	82,  // 116: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	101, // 117: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 118: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 119: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 120: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 121: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	88,  // 122: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	102, // 123: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	83,  // 124: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	103, // 125: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	65,  // 126: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 127: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	63,  // 128: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	80,  // 129: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	104, // 130: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	88,  // 131: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	64,  // 132: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	89,  // 133: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	79,  // 134: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6958,8 +7089,10 @@ func file_cervane_v1_ledger_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_funding_proto_init()
+	file_cervane_v1_moves_proto_init()
 	file_cervane_v1_preview_proto_init()
 	file_cervane_v1_settings_proto_init()
+	file_cervane_v1_trades_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*LedgerCommand_Post)(nil),
@@ -6973,6 +7106,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Abandon)(nil),
 		(*LedgerCommand_PayObligation)(nil),
 		(*LedgerCommand_HoldObligation)(nil),
+		(*LedgerCommand_PostTrade)(nil),
+		(*LedgerCommand_CancelTrade)(nil),
+		(*LedgerCommand_LeaseJob)(nil),
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),
@@ -7030,6 +7166,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_ClaimedSwaps)(nil),
 		(*LedgerQuery_NotDuePairs)(nil),
 		(*LedgerQuery_ClosePreview)(nil),
+		(*LedgerQuery_Trades)(nil),
+		(*LedgerQuery_Liquidity)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}

@@ -134,6 +134,7 @@ type LedgerSnapshotHeader struct {
 	BackupResumeAtMs int64             `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
 	ClosePayments    *ClosePayments    `protobuf:"bytes,61,opt,name=close_payments,json=closePayments,proto3" json:"close_payments,omitempty"`
 	IntradayPayments *IntradayPayments `protobuf:"bytes,300,opt,name=intraday_payments,json=intradayPayments,proto3" json:"intraday_payments,omitempty"`
+	CashLegs         *CashLegState     `protobuf:"bytes,260,opt,name=cash_legs,json=cashLegs,proto3" json:"cash_legs,omitempty"`
 	// Both are oldest first.
 	PendingWithdrawals []*Withdrawal      `protobuf:"bytes,250,rep,name=pending_withdrawals,json=pendingWithdrawals,proto3" json:"pending_withdrawals,omitempty"`
 	PendingApprovals   []*PendingApproval `protobuf:"bytes,251,rep,name=pending_approvals,json=pendingApprovals,proto3" json:"pending_approvals,omitempty"`
@@ -279,6 +280,13 @@ func (x *LedgerSnapshotHeader) GetClosePayments() *ClosePayments {
 func (x *LedgerSnapshotHeader) GetIntradayPayments() *IntradayPayments {
 	if x != nil {
 		return x.IntradayPayments
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetCashLegs() *CashLegState {
+	if x != nil {
+		return x.CashLegs
 	}
 	return nil
 }
@@ -649,14 +657,14 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/moves.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xc2\a\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xfa\a\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -675,7 +683,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
 	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\x12@\n" +
 	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\x12J\n" +
-	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\x12H\n" +
+	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\x126\n" +
+	"\tcash_legs\x18\x84\x02 \x01(\v2\x18.cervane.v1.CashLegStateR\bcashLegs\x12H\n" +
 	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
 	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
@@ -734,10 +743,11 @@ var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*DayState)(nil),             // 11: cervane.v1.DayState
 	(*LaterChange)(nil),          // 12: cervane.v1.LaterChange
 	(*ClosePayments)(nil),        // 13: cervane.v1.ClosePayments
-	(*Withdrawal)(nil),           // 14: cervane.v1.Withdrawal
-	(*Approval)(nil),             // 15: cervane.v1.Approval
-	(*LedgerCommand)(nil),        // 16: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),         // 17: cervane.v1.LedgerResult
+	(*CashLegState)(nil),         // 14: cervane.v1.CashLegState
+	(*Withdrawal)(nil),           // 15: cervane.v1.Withdrawal
+	(*Approval)(nil),             // 16: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 17: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 18: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
@@ -750,16 +760,17 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	12, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
 	13, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
 	3,  // 9: cervane.v1.LedgerSnapshotHeader.intraday_payments:type_name -> cervane.v1.IntradayPayments
-	14, // 10: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
-	2,  // 11: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
-	15, // 12: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	16, // 13: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	17, // 14: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 10: cervane.v1.LedgerSnapshotHeader.cash_legs:type_name -> cervane.v1.CashLegState
+	15, // 11: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
+	2,  // 12: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
+	16, // 13: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	17, // 14: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	18, // 15: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -770,6 +781,7 @@ func file_cervane_v1_ledger_state_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_ledger_proto_init()
+	file_cervane_v1_moves_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

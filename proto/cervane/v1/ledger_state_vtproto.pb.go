@@ -156,6 +156,18 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.CashLegs != nil {
+		size, err := m.CashLegs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.PendingApprovals) > 0 {
 		for iNdEx := len(m.PendingApprovals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PendingApprovals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -755,6 +767,10 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CashLegs != nil {
+		l = m.CashLegs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IntradayPayments != nil {
 		l = m.IntradayPayments.SizeVT()
@@ -1661,6 +1677,42 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PendingApprovals = append(m.PendingApprovals, &PendingApproval{})
 			if err := m.PendingApprovals[len(m.PendingApprovals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CashLegs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CashLegs == nil {
+				m.CashLegs = &CashLegState{}
+			}
+			if err := m.CashLegs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

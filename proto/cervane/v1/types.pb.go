@@ -275,6 +275,115 @@ func (ObligationEligibility) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
+// AutomaticMoves says when cash beyond an account's due debts moves to the ledgers on which its member lacks cash.
+type AutomaticMoves int32
+
+const (
+	// Never.
+	AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED AutomaticMoves = 0
+	// While a close pays the due debts.
+	AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE AutomaticMoves = 1
+	// Also during the day, which funds the member's cycles.
+	AutomaticMoves_AUTOMATIC_MOVES_ALWAYS AutomaticMoves = 2
+)
+
+// Enum value maps for AutomaticMoves.
+var (
+	AutomaticMoves_name = map[int32]string{
+		0: "AUTOMATIC_MOVES_UNSPECIFIED",
+		1: "AUTOMATIC_MOVES_AT_CLOSE",
+		2: "AUTOMATIC_MOVES_ALWAYS",
+	}
+	AutomaticMoves_value = map[string]int32{
+		"AUTOMATIC_MOVES_UNSPECIFIED": 0,
+		"AUTOMATIC_MOVES_AT_CLOSE":    1,
+		"AUTOMATIC_MOVES_ALWAYS":      2,
+	}
+)
+
+func (x AutomaticMoves) Enum() *AutomaticMoves {
+	p := new(AutomaticMoves)
+	*p = x
+	return p
+}
+
+func (x AutomaticMoves) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AutomaticMoves) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_types_proto_enumTypes[3].Descriptor()
+}
+
+func (AutomaticMoves) Type() protoreflect.EnumType {
+	return &file_cervane_v1_types_proto_enumTypes[3]
+}
+
+func (x AutomaticMoves) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AutomaticMoves.Descriptor instead.
+func (AutomaticMoves) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+// MoveRole is why a participant takes part in a move.
+type MoveRole int32
+
+const (
+	MoveRole_MOVE_ROLE_UNSPECIFIED MoveRole = 0
+	// It has called MoveFunds.
+	MoveRole_MOVE_ROLE_REQUESTER MoveRole = 1
+	// Its account has automatic_moves.
+	MoveRole_MOVE_ROLE_AUTOMATIC MoveRole = 2
+	// Its account has a provider_limit.
+	MoveRole_MOVE_ROLE_PROVIDER MoveRole = 3
+)
+
+// Enum value maps for MoveRole.
+var (
+	MoveRole_name = map[int32]string{
+		0: "MOVE_ROLE_UNSPECIFIED",
+		1: "MOVE_ROLE_REQUESTER",
+		2: "MOVE_ROLE_AUTOMATIC",
+		3: "MOVE_ROLE_PROVIDER",
+	}
+	MoveRole_value = map[string]int32{
+		"MOVE_ROLE_UNSPECIFIED": 0,
+		"MOVE_ROLE_REQUESTER":   1,
+		"MOVE_ROLE_AUTOMATIC":   2,
+		"MOVE_ROLE_PROVIDER":    3,
+	}
+)
+
+func (x MoveRole) Enum() *MoveRole {
+	p := new(MoveRole)
+	*p = x
+	return p
+}
+
+func (x MoveRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MoveRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_types_proto_enumTypes[4].Descriptor()
+}
+
+func (MoveRole) Type() protoreflect.EnumType {
+	return &file_cervane_v1_types_proto_enumTypes[4]
+}
+
+func (x MoveRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MoveRole.Descriptor instead.
+func (MoveRole) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
 type LegState int32
 
 const (
@@ -327,11 +436,11 @@ func (x LegState) String() string {
 }
 
 func (LegState) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[3].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (LegState) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[3]
+	return &file_cervane_v1_types_proto_enumTypes[5]
 }
 
 func (x LegState) Number() protoreflect.EnumNumber {
@@ -340,7 +449,7 @@ func (x LegState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegState.Descriptor instead.
 func (LegState) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 type RefusalReason int32
@@ -360,6 +469,8 @@ const (
 	RefusalReason_REFUSAL_REASON_LEDGER_PAUSED           RefusalReason = 11
 	// Without the refund guard, the measured watcher lag needs a stagger above the maximum.
 	RefusalReason_REFUSAL_REASON_WATCHER_LAG RefusalReason = 12
+	// No provider has the funds and the unused limit for a move, or a party has withdrawn its consent.
+	RefusalReason_REFUSAL_REASON_NO_LIQUIDITY RefusalReason = 13
 )
 
 // Enum value maps for RefusalReason.
@@ -378,6 +489,7 @@ var (
 		10: "REFUSAL_REASON_ESCROW_CAP",
 		11: "REFUSAL_REASON_LEDGER_PAUSED",
 		12: "REFUSAL_REASON_WATCHER_LAG",
+		13: "REFUSAL_REASON_NO_LIQUIDITY",
 	}
 	RefusalReason_value = map[string]int32{
 		"REFUSAL_REASON_UNSPECIFIED":             0,
@@ -393,6 +505,7 @@ var (
 		"REFUSAL_REASON_ESCROW_CAP":              10,
 		"REFUSAL_REASON_LEDGER_PAUSED":           11,
 		"REFUSAL_REASON_WATCHER_LAG":             12,
+		"REFUSAL_REASON_NO_LIQUIDITY":            13,
 	}
 )
 
@@ -407,11 +520,11 @@ func (x RefusalReason) String() string {
 }
 
 func (RefusalReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[4].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (RefusalReason) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[4]
+	return &file_cervane_v1_types_proto_enumTypes[6]
 }
 
 func (x RefusalReason) Number() protoreflect.EnumNumber {
@@ -420,7 +533,7 @@ func (x RefusalReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalReason.Descriptor instead.
 func (RefusalReason) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 type CycleStatus int32
@@ -471,11 +584,11 @@ func (x CycleStatus) String() string {
 }
 
 func (CycleStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[5].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (CycleStatus) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[5]
+	return &file_cervane_v1_types_proto_enumTypes[7]
 }
 
 func (x CycleStatus) Number() protoreflect.EnumNumber {
@@ -484,7 +597,7 @@ func (x CycleStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CycleStatus.Descriptor instead.
 func (CycleStatus) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 type ActorRole int32
@@ -525,11 +638,11 @@ func (x ActorRole) String() string {
 }
 
 func (ActorRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[6].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[8].Descriptor()
 }
 
 func (ActorRole) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[6]
+	return &file_cervane_v1_types_proto_enumTypes[8]
 }
 
 func (x ActorRole) Number() protoreflect.EnumNumber {
@@ -538,7 +651,7 @@ func (x ActorRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ActorRole.Descriptor instead.
 func (ActorRole) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 // Error describes a rejected request.
@@ -1462,7 +1575,12 @@ type AccountSettings struct {
 	IntradayPayments *bool `protobuf:"varint,1,opt,name=intraday_payments,json=intradayPayments,proto3,oneof" json:"intraday_payments,omitempty"`
 	// The funds that cycles and intraday payments leave in the account. Urgent debts, the member's own writes and the
 	// close may spend them.
-	CashReserve   *int64 `protobuf:"varint,2,opt,name=cash_reserve,json=cashReserve,proto3,oneof" json:"cash_reserve,omitempty"`
+	CashReserve *int64 `protobuf:"varint,2,opt,name=cash_reserve,json=cashReserve,proto3,oneof" json:"cash_reserve,omitempty"`
+	// A move takes cash from an account, or brings it to one, only if both of the member's accounts allow it.
+	AutomaticMoves *AutomaticMoves `protobuf:"varint,10,opt,name=automatic_moves,json=automaticMoves,proto3,enum=cervane.v1.AutomaticMoves,oneof" json:"automatic_moves,omitempty"`
+	// The most by which the account pays more than it receives in other members' moves; 0 takes no part in them. A
+	// provider needs a limit on both ledgers of a move. Setting it starts that sum anew.
+	ProviderLimit *int64 `protobuf:"varint,11,opt,name=provider_limit,json=providerLimit,proto3,oneof" json:"provider_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1625,20 @@ func (x *AccountSettings) GetIntradayPayments() bool {
 func (x *AccountSettings) GetCashReserve() int64 {
 	if x != nil && x.CashReserve != nil {
 		return *x.CashReserve
+	}
+	return 0
+}
+
+func (x *AccountSettings) GetAutomaticMoves() AutomaticMoves {
+	if x != nil && x.AutomaticMoves != nil {
+		return *x.AutomaticMoves
+	}
+	return AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED
+}
+
+func (x *AccountSettings) GetProviderLimit() int64 {
+	if x != nil && x.ProviderLimit != nil {
+		return *x.ProviderLimit
 	}
 	return 0
 }
@@ -1587,9 +1719,11 @@ func (x *LockRecord) GetEarlierMissAgesMs() []uint32 {
 
 // Allocation is the part of a leg that pays one obligation of the leg's payer.
 type Allocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObligationId  string                 `protobuf:"bytes,1,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
-	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ObligationId string                 `protobuf:"bytes,1,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
+	Amount       int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Replaces obligation_id in a leg of a move or a trade, which has no other allocation.
+	Purpose       *LegPurpose `protobuf:"bytes,3,opt,name=purpose,proto3" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1772,101 @@ func (x *Allocation) GetAmount() int64 {
 	return 0
 }
 
+func (x *Allocation) GetPurpose() *LegPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return nil
+}
+
+// LegPurpose describes a leg that pays no obligation. A move has the roles, and a trade the other fields.
+type LegPurpose struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PayerRole MoveRole               `protobuf:"varint,1,opt,name=payer_role,json=payerRole,proto3,enum=cervane.v1.MoveRole" json:"payer_role,omitempty"`
+	PayeeRole MoveRole               `protobuf:"varint,2,opt,name=payee_role,json=payeeRole,proto3,enum=cervane.v1.MoveRole" json:"payee_role,omitempty"`
+	TradeId   string                 `protobuf:"bytes,3,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	// The swap raises the trade's settled_slice_count from the first of these to the second.
+	FromSlice uint32 `protobuf:"varint,4,opt,name=from_slice,json=fromSlice,proto3" json:"from_slice,omitempty"`
+	ToSlice   uint32 `protobuf:"varint,5,opt,name=to_slice,json=toSlice,proto3" json:"to_slice,omitempty"`
+	// The amount of the swap's other leg. Each ledger's SwapTerms.amount is that of its own leg, and Cycle.amount is that
+	// of the leg on the lower-numbered ledger.
+	CounterAmount int64 `protobuf:"varint,6,opt,name=counter_amount,json=counterAmount,proto3" json:"counter_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegPurpose) Reset() {
+	*x = LegPurpose{}
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegPurpose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegPurpose) ProtoMessage() {}
+
+func (x *LegPurpose) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegPurpose.ProtoReflect.Descriptor instead.
+func (*LegPurpose) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LegPurpose) GetPayerRole() MoveRole {
+	if x != nil {
+		return x.PayerRole
+	}
+	return MoveRole_MOVE_ROLE_UNSPECIFIED
+}
+
+func (x *LegPurpose) GetPayeeRole() MoveRole {
+	if x != nil {
+		return x.PayeeRole
+	}
+	return MoveRole_MOVE_ROLE_UNSPECIFIED
+}
+
+func (x *LegPurpose) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
+	}
+	return ""
+}
+
+func (x *LegPurpose) GetFromSlice() uint32 {
+	if x != nil {
+		return x.FromSlice
+	}
+	return 0
+}
+
+func (x *LegPurpose) GetToSlice() uint32 {
+	if x != nil {
+		return x.ToSlice
+	}
+	return 0
+}
+
+func (x *LegPurpose) GetCounterAmount() int64 {
+	if x != nil {
+		return x.CounterAmount
+	}
+	return 0
+}
+
 // Leg is one hop of a cycle. Leg i pays the payer of leg i+1.
 type Leg struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1654,7 +1883,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1895,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1908,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -1744,7 +1973,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1985,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1998,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1864,7 +2093,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2105,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2118,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1974,7 +2203,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[15]
+	mi := &file_cervane_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2215,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[15]
+	mi := &file_cervane_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2228,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -2093,7 +2322,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[16]
+	mi := &file_cervane_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2334,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[16]
+	mi := &file_cervane_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2347,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -2281,7 +2510,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_cervane_v1_types_proto_msgTypes[17]
+	mi := &file_cervane_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2522,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[17]
+	mi := &file_cervane_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2535,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Actor) GetSubject() string {
@@ -2427,12 +2656,17 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\bsettings\x18\r \x01(\v2\x1b.cervane.v1.AccountSettingsR\bsettings\x12<\n" +
 	"\x1bself_locking_on_all_ledgers\x182 \x01(\bR\x17selfLockingOnAllLedgers\x127\n" +
 	"\x18suspended_on_all_ledgers\x183 \x01(\bR\x15suspendedOnAllLedgers\x128\n" +
-	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\x92\x01\n" +
+	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\xaf\x02\n" +
 	"\x0fAccountSettings\x120\n" +
 	"\x11intraday_payments\x18\x01 \x01(\bH\x00R\x10intradayPayments\x88\x01\x01\x12&\n" +
-	"\fcash_reserve\x18\x02 \x01(\x03H\x01R\vcashReserve\x88\x01\x01B\x14\n" +
+	"\fcash_reserve\x18\x02 \x01(\x03H\x01R\vcashReserve\x88\x01\x01\x12H\n" +
+	"\x0fautomatic_moves\x18\n" +
+	" \x01(\x0e2\x1a.cervane.v1.AutomaticMovesH\x02R\x0eautomaticMoves\x88\x01\x01\x12*\n" +
+	"\x0eprovider_limit\x18\v \x01(\x03H\x03R\rproviderLimit\x88\x01\x01B\x14\n" +
 	"\x12_intraday_paymentsB\x0f\n" +
-	"\r_cash_reserve\"\xa2\x01\n" +
+	"\r_cash_reserveB\x12\n" +
+	"\x10_automatic_movesB\x11\n" +
+	"\x0f_provider_limit\"\xa2\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1d\n" +
 	"\n" +
@@ -2440,11 +2674,23 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fmissed_at_ms\x18\x02 \x01(\x03R\n" +
 	"missedAtMs\x12\"\n" +
 	"\funresponsive\x18\x03 \x01(\bR\funresponsive\x12/\n" +
-	"\x14earlier_miss_ages_ms\x18\x04 \x03(\rR\x11earlierMissAgesMs\"I\n" +
+	"\x14earlier_miss_ages_ms\x18\x04 \x03(\rR\x11earlierMissAgesMs\"{\n" +
 	"\n" +
 	"Allocation\x12#\n" +
 	"\robligation_id\x18\x01 \x01(\tR\fobligationId\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\x9c\x01\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x120\n" +
+	"\apurpose\x18\x03 \x01(\v2\x16.cervane.v1.LegPurposeR\apurpose\"\xf2\x01\n" +
+	"\n" +
+	"LegPurpose\x123\n" +
+	"\n" +
+	"payer_role\x18\x01 \x01(\x0e2\x14.cervane.v1.MoveRoleR\tpayerRole\x123\n" +
+	"\n" +
+	"payee_role\x18\x02 \x01(\x0e2\x14.cervane.v1.MoveRoleR\tpayeeRole\x12\x19\n" +
+	"\btrade_id\x18\x03 \x01(\tR\atradeId\x12\x1d\n" +
+	"\n" +
+	"from_slice\x18\x04 \x01(\rR\tfromSlice\x12\x19\n" +
+	"\bto_slice\x18\x05 \x01(\rR\atoSlice\x12%\n" +
+	"\x0ecounter_amount\x18\x06 \x01(\x03R\rcounterAmount\"\x9c\x01\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
@@ -2554,7 +2800,16 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\"OBLIGATION_ELIGIBILITY_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aOBLIGATION_ELIGIBILITY_DUE\x10\x01\x12\"\n" +
 	"\x1eOBLIGATION_ELIGIBILITY_NOT_DUE\x10\x02\x12\x1f\n" +
-	"\x1bOBLIGATION_ELIGIBILITY_HELD\x10\x03*\xc7\x01\n" +
+	"\x1bOBLIGATION_ELIGIBILITY_HELD\x10\x03*k\n" +
+	"\x0eAutomaticMoves\x12\x1f\n" +
+	"\x1bAUTOMATIC_MOVES_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18AUTOMATIC_MOVES_AT_CLOSE\x10\x01\x12\x1a\n" +
+	"\x16AUTOMATIC_MOVES_ALWAYS\x10\x02*o\n" +
+	"\bMoveRole\x12\x19\n" +
+	"\x15MOVE_ROLE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13MOVE_ROLE_REQUESTER\x10\x01\x12\x17\n" +
+	"\x13MOVE_ROLE_AUTOMATIC\x10\x02\x12\x16\n" +
+	"\x12MOVE_ROLE_PROVIDER\x10\x03*\xc7\x01\n" +
 	"\bLegState\x12\x19\n" +
 	"\x15LEG_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LEG_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -2563,7 +2818,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x11LEG_STATE_CLAIMED\x10\x04\x12\x16\n" +
 	"\x12LEG_STATE_REFUNDED\x10\x05\x12\x16\n" +
 	"\x12LEG_STATE_RELEASED\x10\x06\x12\x15\n" +
-	"\x11LEG_STATE_REFUSED\x10\a*\xde\x03\n" +
+	"\x11LEG_STATE_REFUSED\x10\a*\xff\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19REFUSAL_REASON_CONTENTION\x10\x01\x12 \n" +
@@ -2578,7 +2833,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x19REFUSAL_REASON_ESCROW_CAP\x10\n" +
 	"\x12 \n" +
 	"\x1cREFUSAL_REASON_LEDGER_PAUSED\x10\v\x12\x1e\n" +
-	"\x1aREFUSAL_REASON_WATCHER_LAG\x10\f*\xc9\x01\n" +
+	"\x1aREFUSAL_REASON_WATCHER_LAG\x10\f\x12\x1f\n" +
+	"\x1bREFUSAL_REASON_NO_LIQUIDITY\x10\r*\xc9\x01\n" +
 	"\vCycleStatus\x12\x1c\n" +
 	"\x18CYCLE_STATUS_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CYCLE_STATUS_PENDING\x10\x01\x12\x19\n" +
@@ -2609,62 +2865,69 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_types_proto_rawDescData
 }
 
-var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),             // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),       // 1: cervane.v1.ObligationState
 	(ObligationEligibility)(0), // 2: cervane.v1.ObligationEligibility
-	(LegState)(0),              // 3: cervane.v1.LegState
-	(RefusalReason)(0),         // 4: cervane.v1.RefusalReason
-	(CycleStatus)(0),           // 5: cervane.v1.CycleStatus
-	(ActorRole)(0),             // 6: cervane.v1.ActorRole
-	(*Error)(nil),              // 7: cervane.v1.Error
-	(*AcceptedLoss)(nil),       // 8: cervane.v1.AcceptedLoss
-	(*Obligation)(nil),         // 9: cervane.v1.Obligation
-	(*Confirmation)(nil),       // 10: cervane.v1.Confirmation
-	(*DebtTotals)(nil),         // 11: cervane.v1.DebtTotals
-	(*Position)(nil),           // 12: cervane.v1.Position
-	(*ExactPosition)(nil),      // 13: cervane.v1.ExactPosition
-	(*ExactDebtTotals)(nil),    // 14: cervane.v1.ExactDebtTotals
-	(*Account)(nil),            // 15: cervane.v1.Account
-	(*AccountSettings)(nil),    // 16: cervane.v1.AccountSettings
-	(*LockRecord)(nil),         // 17: cervane.v1.LockRecord
-	(*Allocation)(nil),         // 18: cervane.v1.Allocation
-	(*Leg)(nil),                // 19: cervane.v1.Leg
-	(*SwapTerms)(nil),          // 20: cervane.v1.SwapTerms
-	(*LegStatus)(nil),          // 21: cervane.v1.LegStatus
-	(*CycleSubmission)(nil),    // 22: cervane.v1.CycleSubmission
-	(*Cycle)(nil),              // 23: cervane.v1.Cycle
-	(*Actor)(nil),              // 24: cervane.v1.Actor
+	(AutomaticMoves)(0),        // 3: cervane.v1.AutomaticMoves
+	(MoveRole)(0),              // 4: cervane.v1.MoveRole
+	(LegState)(0),              // 5: cervane.v1.LegState
+	(RefusalReason)(0),         // 6: cervane.v1.RefusalReason
+	(CycleStatus)(0),           // 7: cervane.v1.CycleStatus
+	(ActorRole)(0),             // 8: cervane.v1.ActorRole
+	(*Error)(nil),              // 9: cervane.v1.Error
+	(*AcceptedLoss)(nil),       // 10: cervane.v1.AcceptedLoss
+	(*Obligation)(nil),         // 11: cervane.v1.Obligation
+	(*Confirmation)(nil),       // 12: cervane.v1.Confirmation
+	(*DebtTotals)(nil),         // 13: cervane.v1.DebtTotals
+	(*Position)(nil),           // 14: cervane.v1.Position
+	(*ExactPosition)(nil),      // 15: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil),    // 16: cervane.v1.ExactDebtTotals
+	(*Account)(nil),            // 17: cervane.v1.Account
+	(*AccountSettings)(nil),    // 18: cervane.v1.AccountSettings
+	(*LockRecord)(nil),         // 19: cervane.v1.LockRecord
+	(*Allocation)(nil),         // 20: cervane.v1.Allocation
+	(*LegPurpose)(nil),         // 21: cervane.v1.LegPurpose
+	(*Leg)(nil),                // 22: cervane.v1.Leg
+	(*SwapTerms)(nil),          // 23: cervane.v1.SwapTerms
+	(*LegStatus)(nil),          // 24: cervane.v1.LegStatus
+	(*CycleSubmission)(nil),    // 25: cervane.v1.CycleSubmission
+	(*Cycle)(nil),              // 26: cervane.v1.Cycle
+	(*Actor)(nil),              // 27: cervane.v1.Actor
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	10, // 2: cervane.v1.Obligation.confirmation:type_name -> cervane.v1.Confirmation
-	11, // 3: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
-	11, // 4: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	13, // 5: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
-	14, // 6: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
-	14, // 7: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
-	17, // 8: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	16, // 9: cervane.v1.Account.settings:type_name -> cervane.v1.AccountSettings
-	18, // 10: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	3,  // 11: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	4,  // 12: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	19, // 13: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	5,  // 14: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	4,  // 15: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	19, // 16: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	21, // 17: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	9,  // 18: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
-	24, // 19: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
-	6,  // 20: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 2: cervane.v1.Obligation.confirmation:type_name -> cervane.v1.Confirmation
+	13, // 3: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	13, // 4: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	15, // 5: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	16, // 6: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	16, // 7: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	19, // 8: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	18, // 9: cervane.v1.Account.settings:type_name -> cervane.v1.AccountSettings
+	3,  // 10: cervane.v1.AccountSettings.automatic_moves:type_name -> cervane.v1.AutomaticMoves
+	21, // 11: cervane.v1.Allocation.purpose:type_name -> cervane.v1.LegPurpose
+	4,  // 12: cervane.v1.LegPurpose.payer_role:type_name -> cervane.v1.MoveRole
+	4,  // 13: cervane.v1.LegPurpose.payee_role:type_name -> cervane.v1.MoveRole
+	20, // 14: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	5,  // 15: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	6,  // 16: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	22, // 17: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	7,  // 18: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	6,  // 19: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	22, // 20: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	24, // 21: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	11, // 22: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
+	27, // 23: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
+	8,  // 24: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -2673,14 +2936,14 @@ func file_cervane_v1_types_proto_init() {
 		return
 	}
 	file_cervane_v1_types_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cervane_v1_types_proto_msgTypes[16].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   18,
+			NumEnums:      9,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,7 +56,7 @@ type ledgerDay struct {
 //     is not negative.
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
-//     So it does in the set-offs of the close, on each ledger.
+//     So it does in the set-offs of the close, on each ledger. In a trade, it pays one side and receives the other.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
 	v := newDayVerifier(source)
 	for _, date := range dates {
@@ -198,7 +198,12 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		day.mirrorSum += maphash.Comparable(v.seed, paid) * uint64(change)
 		if entry.CycleId != "" {
 			cycleKey := maphash.String(v.seed, entry.CycleId)
-			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(change)
+			weight := change
+			if entry.TradeId != "" {
+				// The two sides of a trade have different amounts, so only their presence is compared.
+				weight = min(max(change, -1), 1)
+			}
+			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(weight)
 		} else if entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID ||
 			entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED {
 			day.closeSetOffSum += maphash.String(v.seed, part.Participant) * uint64(change)

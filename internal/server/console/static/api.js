@@ -13,7 +13,7 @@ const MAX_CALLS_PER_PAGE = 16;
 const ITEM_FIELDS = {
   ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments',
   ListPositions: 'positions', ListOperatorActions: 'actions', ListWithdrawals: 'withdrawals',
-  ListApprovals: 'approvals',
+  ListApprovals: 'approvals', ListTrades: 'trades',
 };
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */

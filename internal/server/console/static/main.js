@@ -8,12 +8,14 @@ import {createActionsPage} from './pages/actions.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
 import {createApprovalsPage, createWithdrawalsPage} from './pages/funding.js';
+import {createLiquidityPage} from './pages/liquidity.js';
 import {createCyclesPage, createObligationsPage} from './pages/lists.js';
 import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
 import {createParticipantPage} from './pages/participant.js';
 import {createSearchPage} from './pages/search.js';
 import {createShortfallsPage} from './pages/shortfalls.js';
+import {createTradesPage} from './pages/trades.js';
 import {restorePosition, switchPosition} from './position.js';
 import {runSections} from './refresh.js';
 import {isParticipant, loadSession, session} from './session.js';
@@ -29,6 +31,8 @@ const PAGES = new Map([
   ['cycle', createCyclePage],
   ['obligations', createObligationsPage],
   ['obligation', createObligationPage],
+  ['trades', createTradesPage],
+  ['liquidity', createLiquidityPage],
   ['participant', createParticipantPage],
   ['attention', createAttentionPage],
   ['shortfalls', createShortfallsPage],
@@ -86,6 +90,8 @@ function createHeader() {
       createLink('', {}, isParticipant() ? 'Position' : 'Overview'),
       createLink('cycles', {}, 'Cycles'),
       createLink('obligations', {}, 'Obligations'),
+      createLink('trades', {}, 'Trades'),
+      createLink('liquidity', {}, 'Liquidity'),
       createLink('attention', {}, 'Overdue and in doubt'),
       !isParticipant() && createLink('shortfalls', {}, 'Shortfalls'),
       createLink('withdrawals', {}, 'Withdrawals'),

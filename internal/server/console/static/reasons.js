@@ -16,6 +16,7 @@ const REFUSAL_REASONS = {
   ESCROW_CAP: 'a payer’s escrow cap was too low',
   LEDGER_PAUSED: 'a ledger was paused',
   WATCHER_LAG: 'the ledgers lagged too far behind each other',
+  NO_LIQUIDITY: 'no provider offered the amount, or a party had withdrawn its consent',
 };
 
 /** @param {string} reason A RefusalReason value; the zero value yields ''. */

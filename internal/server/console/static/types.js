@@ -114,7 +114,25 @@
 /** @typedef {Record<'ledger' | 'timeMs' | 'unpaidCount' | 'unpaidDebtorCount', number>} PreviewCounts */
 /** @typedef {PreviewCounts & Record<'cashAmount' | 'setOffAmount' | 'unpaidAmount', string> & {paused: boolean, shortfalls: Shortfall[]}} ClosePreview */
 
-/** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */
+/** @typedef {{obligationId: string, amount: string, purpose?: {tradeId: string} | null}} Allocation */
+/** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: Allocation[]}} Leg */
+
+/** @typedef {{payer: string, ledger: number, amount: string, isPosted: boolean, cancelRequested: boolean}} TradeSide */
+
+/**
+ * @typedef {object} Trade
+ * @property {string} id
+ * @property {TradeSide} first
+ * @property {TradeSide} second
+ * @property {string} state
+ * @property {string} valueDate
+ * @property {number} sliceCount
+ * @property {number} settledSliceCount
+ * @property {number} postedAtMs
+ */
+
+/** @typedef {{participant: string, limit: string, provided: string, pending: string, available: string}} Provider */
+/** @typedef {{ledger: number, available: string, largestAvailable: string, providers: Provider[]}} LedgerLiquidity */
 
 /**
  * @typedef {object} LegStatus
@@ -224,6 +242,8 @@
  * @property {ListResponse & {obligations: Obligation[]}} ListObligations
  * @property {ListResponse & {accounts: Account[]}} ListAccounts
  * @property {ListResponse & {legs: OpenLeg[]}} ListOpenLegs
+ * @property {ListResponse & {trades: Trade[]}} ListTrades
+ * @property {ListResponse & {ledgers: LedgerLiquidity[]}} GetLiquidity
  * @property {ListResponse & {payments: Payment[]}} ListPayments
  * @property {ListResponse & {positions: Position[]}} ListPositions
  * @property {ListResponse & {statement: Statement}} GetStatement

@@ -97,6 +97,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	cutOffs := make(chan struct{}, 1)
 	tasks.Go(func() {
 		closer := closing.NewCloser(s.partialEnvironment, s.name)
+		closer.SetMover(s.mover)
 		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
 			wasAwaiting := closer.AwaitsTimeConfirmation()
 			isInProgress, err := closer.AdvanceCutOffs(ctx)

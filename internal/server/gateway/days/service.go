@@ -21,8 +21,10 @@ type Config struct {
 	DataDirectory string
 	// SignContent is auth.Credentials.SignContent.
 	SignContent func(content []byte) (signature, certificate []byte, err error)
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// Mover may be nil.
+	Mover      closing.Mover
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Service implements those methods of ClearingService.
@@ -33,6 +35,7 @@ type Service struct {
 	groups             *groupclient.Cluster
 	environment        closing.Environment
 	partialEnvironment *partialEnvironment
+	mover              closing.Mover
 	actions            *actions.Service
 	pageTokens         *paging.TokenCodec
 	archive            *dayArchive
@@ -48,7 +51,7 @@ func NewService(config Config, groups *groupclient.Cluster, actions *actions.Ser
 	environment := closingEnvironment{groups: groups, sortDirectory: config.DataDirectory}
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		name: config.Name, signContent: config.SignContent, logger: config.Logger,
+		name: config.Name, signContent: config.SignContent, logger: config.Logger, mover: config.Mover,
 		groups: groups, environment: environment, actions: actions, pageTokens: pageTokens,
 		partialEnvironment: &partialEnvironment{Environment: environment},
 		archive:            &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),

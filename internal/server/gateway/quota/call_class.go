@@ -24,7 +24,7 @@ func classifyMethod(method string) callClass {
 		"CheckObligations":
 		return classBatch
 	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens",
-		"ListPayments", "ListPositions":
+		"ListPayments", "ListPositions", "ListTrades":
 		return classSearch
 	case "ListDays", "GetDayStatement", "ListOperatorActions", "GetFundingAdvice":
 		return classSearch

@@ -44,6 +44,10 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 		routed, err = routeConfirmation(client, kind.Confirm)
 	case *pb.Write_Settings:
 		routed, err = routeSettings(client, kind.Settings)
+	case *pb.Write_PostTrade:
+		routed, err = s.routeTrade(client, kind.PostTrade)
+	case *pb.Write_CancelTrade:
+		routed, err = s.routeTradeCancellation(client, kind.CancelTrade)
 	case *pb.Write_Transfer:
 		routed, err = routeTransfer(client, kind.Transfer)
 	case *pb.Write_Deposit:

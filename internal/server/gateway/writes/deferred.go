@@ -44,6 +44,10 @@ func getMemberReferences(client *access.Caller, write *routedCommand) (reference
 	case write.command.GetUpdateSettings() != nil:
 		participant := write.command.GetUpdateSettings().Participant
 		references[0] = members.Reference{Field: "participant", Name: participant, MayRegister: !isOperator}
+	case write.command.GetPostTrade() != nil:
+		trade := write.command.GetPostTrade()
+		references[0] = members.Reference{Field: "party", Name: trade.Party, MayRegister: !isOperator}
+		references[1] = members.Reference{Field: "counterparty", Name: trade.Counterparty}
 	case transfer.GetPayer() == swap.Issuer:
 		references[0] = members.Reference{
 			Field: "participant", Name: transfer.Payee, MayRegister: true,

@@ -11,10 +11,14 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/postlimit"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Service implements those methods of ClearingService.
 type Service struct {
+	// SettleTrade gets each trade that a write has changed, with the ledger's time. It must not block.
+	SettleTrade func(trade *pb.Trade, timeMS int64)
+
 	groups  *groupclient.Cluster
 	members *members.Directory
 	quotas  *quota.Table

@@ -249,6 +249,10 @@ func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
 					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
 					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
 					result.Resent, result.Withdrawal, result.Approval = source.Resent, source.Withdrawal, source.Approval
+					result.Trade = source.Trade
+					if source.Trade != nil && !source.Duplicate {
+						p.service.SettleTrade(source.Trade, response.TimeMs)
+					}
 				}
 			}
 			metrics.countWrites(results...)
@@ -269,7 +273,8 @@ func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.Wr
 
 func classifyID(write *routedCommand) quota.IDClass {
 	switch write.command.GetKind().(type) {
-	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation:
+	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation,
+		*pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade:
 		return quota.IDClassDebt
 	}
 	return quota.IDClassRequest

@@ -97,8 +97,11 @@ func (g *Leg) GetAllocations(text []byte) wire.Allocations {
 	return text[int(g.allocationCount)*debts.PartBytes:]
 }
 
+// IsCashLeg reports whether the leg belongs to a move or a trade. Its text then has the allocation, and no parts.
+func (g *Leg) IsCashLeg() bool { return g.allocationCount == 0 && g.allocations != compact.Text{} }
+
 // IsPending reports whether the leg has been granted, and still lacks its allocations.
-func (g *Leg) IsPending() bool { return g.allocationCount == 0 && g.IsGranted() }
+func (g *Leg) IsPending() bool { return g.allocationCount == 0 && g.IsPairLeg && g.IsGranted() }
 
 // GetAllocationText returns the text of the allocations of source, which is empty while it is pending.
 func (t *Table) GetAllocationText(source *Leg) []byte { return t.texts.Get(source.allocations) }

@@ -98,6 +98,24 @@ const (
 	// ClearingServiceWriteStreamProcedure is the fully-qualified name of the ClearingService's
 	// WriteStream RPC.
 	ClearingServiceWriteStreamProcedure = "/cervane.v1.ClearingService/WriteStream"
+	// ClearingServiceMoveFundsProcedure is the fully-qualified name of the ClearingService's MoveFunds
+	// RPC.
+	ClearingServiceMoveFundsProcedure = "/cervane.v1.ClearingService/MoveFunds"
+	// ClearingServiceGetLiquidityProcedure is the fully-qualified name of the ClearingService's
+	// GetLiquidity RPC.
+	ClearingServiceGetLiquidityProcedure = "/cervane.v1.ClearingService/GetLiquidity"
+	// ClearingServicePostTradeProcedure is the fully-qualified name of the ClearingService's PostTrade
+	// RPC.
+	ClearingServicePostTradeProcedure = "/cervane.v1.ClearingService/PostTrade"
+	// ClearingServiceCancelTradeProcedure is the fully-qualified name of the ClearingService's
+	// CancelTrade RPC.
+	ClearingServiceCancelTradeProcedure = "/cervane.v1.ClearingService/CancelTrade"
+	// ClearingServiceGetTradeProcedure is the fully-qualified name of the ClearingService's GetTrade
+	// RPC.
+	ClearingServiceGetTradeProcedure = "/cervane.v1.ClearingService/GetTrade"
+	// ClearingServiceListTradesProcedure is the fully-qualified name of the ClearingService's
+	// ListTrades RPC.
+	ClearingServiceListTradesProcedure = "/cervane.v1.ClearingService/ListTrades"
 	// ClearingServiceSubmitCycleProcedure is the fully-qualified name of the ClearingService's
 	// SubmitCycle RPC.
 	ClearingServiceSubmitCycleProcedure = "/cervane.v1.ClearingService/SubmitCycle"
@@ -286,6 +304,19 @@ type ClearingServiceClient interface {
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
 	// Executes a stream of independent writes. Results arrive as each ledger commits, in any order.
 	WriteStream(context.Context) (*connect.BidiStreamForClientSimple[v1.WriteBatchRequest, v1.WriteBatchResponse], error)
+	// Moves free funds between two ledgers of one currency, as one swap with a liquidity provider, and returns its outcome.
+	MoveFunds(context.Context, *v1.MoveFundsRequest) (*v1.Cycle, error)
+	// Returns what the liquidity providers offer on each ledger.
+	GetLiquidity(context.Context, *v1.GetLiquidityRequest) (*v1.GetLiquidityResponse, error)
+	// Records one party's side of a trade. Once both parties have, its two sides are paid together or not at all.
+	// Repeating it with the same fields changes nothing.
+	PostTrade(context.Context, *v1.PostTradeRequest) (*v1.WriteResult, error)
+	// Asks for the cancellation of a trade's unsettled slices, or takes that request back.
+	CancelTrade(context.Context, *v1.CancelTradeRequest) (*v1.WriteResult, error)
+	// Returns a trade that is open, or closed and still retained, to either party.
+	GetTrade(context.Context, *v1.TradeKey) (*v1.Trade, error)
+	// Lists open trades, ledger by ledger.
+	ListTrades(context.Context, *v1.ListTradesRequest) (*v1.ListTradesResponse, error)
 	// Settles one cycle and returns its outcome, or IN_DOUBT at the outcome bound. Operators only.
 	SubmitCycle(context.Context, *v1.CycleSubmission) (*v1.Cycle, error)
 	// Settles up to 10,000 cycles. If one is malformed, the call fails and none starts. Operators only.
@@ -545,6 +576,48 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceWriteStreamProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("WriteStream")),
+			connect.WithClientOptions(opts...),
+		),
+		moveFunds: connect.NewClient[v1.MoveFundsRequest, v1.Cycle](
+			httpClient,
+			baseURL+ClearingServiceMoveFundsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("MoveFunds")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getLiquidity: connect.NewClient[v1.GetLiquidityRequest, v1.GetLiquidityResponse](
+			httpClient,
+			baseURL+ClearingServiceGetLiquidityProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetLiquidity")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		postTrade: connect.NewClient[v1.PostTradeRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServicePostTradeProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("PostTrade")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		cancelTrade: connect.NewClient[v1.CancelTradeRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceCancelTradeProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("CancelTrade")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getTrade: connect.NewClient[v1.TradeKey, v1.Trade](
+			httpClient,
+			baseURL+ClearingServiceGetTradeProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetTrade")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listTrades: connect.NewClient[v1.ListTradesRequest, v1.ListTradesResponse](
+			httpClient,
+			baseURL+ClearingServiceListTradesProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListTrades")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		submitCycle: connect.NewClient[v1.CycleSubmission, v1.Cycle](
@@ -893,6 +966,12 @@ type clearingServiceClient struct {
 	listApprovals           *connect.Client[v1.ListApprovalsRequest, v1.ListApprovalsResponse]
 	writeBatch              *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
 	writeStream             *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
+	moveFunds               *connect.Client[v1.MoveFundsRequest, v1.Cycle]
+	getLiquidity            *connect.Client[v1.GetLiquidityRequest, v1.GetLiquidityResponse]
+	postTrade               *connect.Client[v1.PostTradeRequest, v1.WriteResult]
+	cancelTrade             *connect.Client[v1.CancelTradeRequest, v1.WriteResult]
+	getTrade                *connect.Client[v1.TradeKey, v1.Trade]
+	listTrades              *connect.Client[v1.ListTradesRequest, v1.ListTradesResponse]
 	submitCycle             *connect.Client[v1.CycleSubmission, v1.Cycle]
 	submitCycles            *connect.Client[v1.SubmitCyclesRequest, v1.SubmitCyclesResponse]
 	submitCycleStream       *connect.Client[v1.SubmitCyclesRequest, v1.SubmitCyclesResponse]
@@ -1125,6 +1204,60 @@ func (c *clearingServiceClient) WriteBatch(ctx context.Context, req *v1.WriteBat
 // WriteStream calls cervane.v1.ClearingService.WriteStream.
 func (c *clearingServiceClient) WriteStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.WriteBatchRequest, v1.WriteBatchResponse], error) {
 	return c.writeStream.CallBidiStreamSimple(ctx)
+}
+
+// MoveFunds calls cervane.v1.ClearingService.MoveFunds.
+func (c *clearingServiceClient) MoveFunds(ctx context.Context, req *v1.MoveFundsRequest) (*v1.Cycle, error) {
+	response, err := c.moveFunds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetLiquidity calls cervane.v1.ClearingService.GetLiquidity.
+func (c *clearingServiceClient) GetLiquidity(ctx context.Context, req *v1.GetLiquidityRequest) (*v1.GetLiquidityResponse, error) {
+	response, err := c.getLiquidity.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostTrade calls cervane.v1.ClearingService.PostTrade.
+func (c *clearingServiceClient) PostTrade(ctx context.Context, req *v1.PostTradeRequest) (*v1.WriteResult, error) {
+	response, err := c.postTrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelTrade calls cervane.v1.ClearingService.CancelTrade.
+func (c *clearingServiceClient) CancelTrade(ctx context.Context, req *v1.CancelTradeRequest) (*v1.WriteResult, error) {
+	response, err := c.cancelTrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTrade calls cervane.v1.ClearingService.GetTrade.
+func (c *clearingServiceClient) GetTrade(ctx context.Context, req *v1.TradeKey) (*v1.Trade, error) {
+	response, err := c.getTrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTrades calls cervane.v1.ClearingService.ListTrades.
+func (c *clearingServiceClient) ListTrades(ctx context.Context, req *v1.ListTradesRequest) (*v1.ListTradesResponse, error) {
+	response, err := c.listTrades.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SubmitCycle calls cervane.v1.ClearingService.SubmitCycle.
@@ -1568,6 +1701,19 @@ type ClearingServiceHandler interface {
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
 	// Executes a stream of independent writes. Results arrive as each ledger commits, in any order.
 	WriteStream(context.Context, *connect.BidiStream[v1.WriteBatchRequest, v1.WriteBatchResponse]) error
+	// Moves free funds between two ledgers of one currency, as one swap with a liquidity provider, and returns its outcome.
+	MoveFunds(context.Context, *v1.MoveFundsRequest) (*v1.Cycle, error)
+	// Returns what the liquidity providers offer on each ledger.
+	GetLiquidity(context.Context, *v1.GetLiquidityRequest) (*v1.GetLiquidityResponse, error)
+	// Records one party's side of a trade. Once both parties have, its two sides are paid together or not at all.
+	// Repeating it with the same fields changes nothing.
+	PostTrade(context.Context, *v1.PostTradeRequest) (*v1.WriteResult, error)
+	// Asks for the cancellation of a trade's unsettled slices, or takes that request back.
+	CancelTrade(context.Context, *v1.CancelTradeRequest) (*v1.WriteResult, error)
+	// Returns a trade that is open, or closed and still retained, to either party.
+	GetTrade(context.Context, *v1.TradeKey) (*v1.Trade, error)
+	// Lists open trades, ledger by ledger.
+	ListTrades(context.Context, *v1.ListTradesRequest) (*v1.ListTradesResponse, error)
 	// Settles one cycle and returns its outcome, or IN_DOUBT at the outcome bound. Operators only.
 	SubmitCycle(context.Context, *v1.CycleSubmission) (*v1.Cycle, error)
 	// Settles up to 10,000 cycles. If one is malformed, the call fails and none starts. Operators only.
@@ -1823,6 +1969,48 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceWriteStreamProcedure,
 		svc.WriteStream,
 		connect.WithSchema(clearingServiceMethods.ByName("WriteStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceMoveFundsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceMoveFundsProcedure,
+		svc.MoveFunds,
+		connect.WithSchema(clearingServiceMethods.ByName("MoveFunds")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetLiquidityHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetLiquidityProcedure,
+		svc.GetLiquidity,
+		connect.WithSchema(clearingServiceMethods.ByName("GetLiquidity")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServicePostTradeHandler := connect.NewUnaryHandlerSimple(
+		ClearingServicePostTradeProcedure,
+		svc.PostTrade,
+		connect.WithSchema(clearingServiceMethods.ByName("PostTrade")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceCancelTradeHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceCancelTradeProcedure,
+		svc.CancelTrade,
+		connect.WithSchema(clearingServiceMethods.ByName("CancelTrade")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetTradeHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetTradeProcedure,
+		svc.GetTrade,
+		connect.WithSchema(clearingServiceMethods.ByName("GetTrade")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListTradesHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListTradesProcedure,
+		svc.ListTrades,
+		connect.WithSchema(clearingServiceMethods.ByName("ListTrades")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	clearingServiceSubmitCycleHandler := connect.NewUnaryHandlerSimple(
@@ -2189,6 +2377,18 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceWriteBatchHandler.ServeHTTP(w, r)
 		case ClearingServiceWriteStreamProcedure:
 			clearingServiceWriteStreamHandler.ServeHTTP(w, r)
+		case ClearingServiceMoveFundsProcedure:
+			clearingServiceMoveFundsHandler.ServeHTTP(w, r)
+		case ClearingServiceGetLiquidityProcedure:
+			clearingServiceGetLiquidityHandler.ServeHTTP(w, r)
+		case ClearingServicePostTradeProcedure:
+			clearingServicePostTradeHandler.ServeHTTP(w, r)
+		case ClearingServiceCancelTradeProcedure:
+			clearingServiceCancelTradeHandler.ServeHTTP(w, r)
+		case ClearingServiceGetTradeProcedure:
+			clearingServiceGetTradeHandler.ServeHTTP(w, r)
+		case ClearingServiceListTradesProcedure:
+			clearingServiceListTradesHandler.ServeHTTP(w, r)
 		case ClearingServiceSubmitCycleProcedure:
 			clearingServiceSubmitCycleHandler.ServeHTTP(w, r)
 		case ClearingServiceSubmitCyclesProcedure:
@@ -2374,6 +2574,30 @@ func (UnimplementedClearingServiceHandler) WriteBatch(context.Context, *v1.Write
 
 func (UnimplementedClearingServiceHandler) WriteStream(context.Context, *connect.BidiStream[v1.WriteBatchRequest, v1.WriteBatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.WriteStream is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) MoveFunds(context.Context, *v1.MoveFundsRequest) (*v1.Cycle, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.MoveFunds is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetLiquidity(context.Context, *v1.GetLiquidityRequest) (*v1.GetLiquidityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetLiquidity is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) PostTrade(context.Context, *v1.PostTradeRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.PostTrade is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) CancelTrade(context.Context, *v1.CancelTradeRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.CancelTrade is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetTrade(context.Context, *v1.TradeKey) (*v1.Trade, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetTrade is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListTrades(context.Context, *v1.ListTradesRequest) (*v1.ListTradesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListTrades is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) SubmitCycle(context.Context, *v1.CycleSubmission) (*v1.Cycle, error) {

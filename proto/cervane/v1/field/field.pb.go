@@ -48,6 +48,7 @@ const (
 const (
 	AllocationObligationID = 1
 	AllocationAmount       = 2
+	AllocationPurpose      = 3
 )
 
 // The fields of ArchiveBlock.
@@ -63,6 +64,7 @@ const (
 	LedgerEventLeg               = 4
 	LedgerEventAccount           = 5
 	LedgerEventPaused            = 6
+	LedgerEventTrade             = 20
 	LedgerEventWithdrawal        = 8
 	LedgerEventApproval          = 9
 	LedgerEventApprovalThreshold = 10
@@ -103,6 +105,7 @@ const (
 	LedgerQueryResultPosition              = 22
 	LedgerQueryResultCounterpartyPositions = 23
 	LedgerQueryResultPostResults           = 35
+	LedgerQueryResultHasPendingWithdrawal  = 252
 	LedgerQueryResultWithdrawals           = 250
 	LedgerQueryResultApprovals             = 251
 	LedgerQueryResultOperatorActions       = 70
@@ -120,6 +123,8 @@ const (
 	LedgerQueryResultVersion               = 181
 	LedgerQueryResultClaimedSwaps          = 190
 	LedgerQueryResultClosePreview          = 300
+	LedgerQueryResultTrades                = 260
+	LedgerQueryResultLiquidity             = 261
 )
 
 // The fields of LedgerSnapshot.

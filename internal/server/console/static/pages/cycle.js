@@ -110,6 +110,11 @@ function describeMissingDebts({candidateDebts}, leg) {
   return hasCandidate ? 'see below' : 'unknown';
 }
 
+/** @param {{tradeId: string}} purpose */
+function describePurpose({tradeId}) {
+  return tradeId === '' ? 'move:' : `trade ${tradeId}:`;
+}
+
 /** @param {Cycle} cycle @param {LegView[]} views */
 function createLegTable(cycle, views) {
   return createTable([
@@ -119,8 +124,9 @@ function createLegTable(cycle, views) {
     {title: 'Payee', getCell: ({leg}) => leg && createParticipantLink(leg.payee)},
     {title: 'Obligations', getCell: ({leg}) => leg && createElement('div', {},
       leg.allocations.length === 0 && createMutedText(describeMissingDebts(cycle, leg)),
-      ...leg.allocations.map(({obligationId, amount}) => createElement('div', {},
-        createObligationLink(leg.ledger, leg.payer, obligationId), ` ${formatAmount(leg.ledger, amount)}`)))},
+      ...leg.allocations.map(({obligationId, amount, purpose}) => createElement('div', {},
+        purpose ? describePurpose(purpose) : createObligationLink(leg.ledger, leg.payer, obligationId),
+        ` ${formatAmount(leg.ledger, amount)}`)))},
     {title: 'Funded by', getCell: ({leg}) => leg && (leg.setOff ? 'set-off' : 'cash')},
     {title: 'State', getCell: ({stateName}) =>
       (stateName === '' ? undefined : createBadge(getTone(stateName), stateName))},

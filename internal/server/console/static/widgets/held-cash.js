@@ -14,9 +14,15 @@ export function countCashLegs(cycle, ledger) {
   return cycle.legs.filter((leg) => leg.ledger === ledger && !leg.setOff).length;
 }
 
+/** The two legs of a trade have different amounts. @param {Cycle} cycle @param {number} ledger */
+export function getLegAmount(cycle, ledger) {
+  const allocation = cycle.legs.find((leg) => leg.ledger === ledger)?.allocations[0];
+  return BigInt(allocation?.purpose ? allocation.amount : cycle.amount);
+}
+
 /** Returns the amount of legCount legs of cycle, which has a leg on ledger. @param {Cycle} cycle @param {number} ledger @param {number} legCount */
 export function formatLegTotal(cycle, ledger, legCount) {
-  return formatMoney(ledger, BigInt(cycle.amount) * BigInt(legCount));
+  return formatMoney(ledger, getLegAmount(cycle, ledger) * BigInt(legCount));
 }
 
 /** Returns the cash that cycle may hold on each ledger that it awaits, or undefined if it awaits none. @param {Cycle} cycle */
@@ -34,7 +40,7 @@ export function sumHeldCash(cycles) {
     const total = {ledger, amount: 0n, cashLegCount: 0, cashCycleCount: 0, cashlessCycleCount: 0};
     for (const cycle of cycles.filter((candidate) => listAwaitedLedgers(candidate).includes(ledger))) {
       const legCount = countCashLegs(cycle, ledger);
-      total.amount += BigInt(cycle.amount) * BigInt(legCount);
+      total.amount += getLegAmount(cycle, ledger) * BigInt(legCount);
       total.cashLegCount += legCount;
       total[legCount > 0 ? 'cashCycleCount' : 'cashlessCycleCount']++;
     }

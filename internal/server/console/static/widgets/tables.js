@@ -4,7 +4,7 @@ import {createBadge, createIdText, createLink, createNotice, createTable} from '
 import {formatAmount, formatDuration, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
 import {isParticipant, session} from '../session.js';
-import {describeHeldCash, listAwaitedLedgers} from './held-cash.js';
+import {describeHeldCash, getLegAmount, listAwaitedLedgers} from './held-cash.js';
 
 /** @import {Account, Child, Cycle, ListResponse, Obligation, Responses, Tone} from '../types.js' */
 
@@ -60,8 +60,9 @@ export function createObligationLink(ledger, debtor, id) {
 
 /** Returns undefined if no leg, and so no currency, is known. @param {Cycle} cycle */
 export function formatCycleAmount(cycle) {
-  const leg = cycle.legs.find(({ledger}) => ledger !== 0);
-  return leg && formatMoney(leg.ledger, cycle.amount);
+  const legs = cycle.legs.filter(({ledger}) => ledger !== 0);
+  const amounts = new Set(legs.map(({ledger}) => formatMoney(ledger, getLegAmount(cycle, ledger))));
+  return [...amounts].join(' for ') || undefined;
 }
 
 /** Says what a partial list lacks. @param {ListResponse} response */

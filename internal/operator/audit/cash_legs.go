@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// trade is an open trade, as its ledger's events describe it. Closed ones are forgotten, so a later leg finds nothing.
+type trade struct {
+	firstPayer                fingerprint
+	firstAmount, secondAmount int64
+	dueAtMS                   int64
+	secondLedger              uint32
+	sliceCount, settledCount  uint32
+	isMatched, isCancelling   bool
+	// isInFlight is true while a leg holds slices.
+	isInFlight bool
+}
+
+// getTradeKey is equal for both orders of the parties.
+func getTradeKey(party, counterparty fingerprint, id string) fingerprint {
+	return min(party, counterparty).addNumber(uint64(max(party, counterparty))).addText(id)
+}
+
+// computeSliceSum returns what a side with amount pays from the first slice up to, but without, the second.
+func (t trade) computeSliceSum(amount int64, fromSlice, toSlice uint32) int64 {
+	computePaid := func(slice uint32) int64 {
+		product := new(big.Int).Mul(big.NewInt(amount), big.NewInt(int64(slice)))
+		return product.Quo(product, big.NewInt(int64(max(t.sliceCount, 1)))).Int64()
+	}
+	return computePaid(toSlice) - computePaid(fromSlice)
+}
+
+// getCycleAmount returns the amount of the leg of a trade on its lower-numbered ledger, and that of its other leg.
+// For any other swap it returns the one amount and 0.
+func (e *legEvent) getCycleAmount() (amount, secondAmount int64) {
+	counterAmount := e.Leg.GetPurpose().GetCounterAmount()
+	if counterAmount != 0 && len(e.Terms.Ledgers) > 0 && e.Leg.Ledger != slices.Min(e.Terms.Ledgers) {
+		return counterAmount, e.Terms.Amount
+	}
+	return e.Terms.Amount, counterAmount
+}
+
+// hashAmounts adds to digest what every leg of the swap must state alike: its amounts, and what it settles.
+func (e *legEvent) hashAmounts(digest fingerprint) fingerprint {
+	purpose := e.Leg.GetPurpose()
+	if purpose == nil {
+		return digest.addNumber(uint64(e.Terms.Amount))
+	}
+	amount, secondAmount := e.getCycleAmount()
+	return digest.addNumber(uint64(amount)).addNumber(uint64(secondAmount)).addText(purpose.TradeId).
+		addNumber(uint64(purpose.FromSlice)).addNumber(uint64(purpose.ToSlice))
+}
+
+func (l *ledgerAudit) observeTrade(event *pb.Trade) {
+	first, second := event.GetFirst(), event.GetSecond()
+	key := getTradeKey(hashText(first.GetPayer()), hashText(second.GetPayer()), event.Id)
+	previous, isOpen := l.trades.getValue(key)
+	next := trade{
+		firstPayer: hashText(first.GetPayer()), firstAmount: first.GetAmount(), secondAmount: second.GetAmount(), dueAtMS: event.DueAtMs,
+		secondLedger: second.GetLedger(), sliceCount: event.SliceCount, settledCount: event.SettledSliceCount,
+		isMatched:    first.GetIsPosted() && second.GetIsPosted(),
+		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: event.PendingSliceCount > 0,
+	}
+	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
+	var defect string
+	switch {
+	case isOpen && next != previous:
+		defect = "has other terms or slices than its earlier events and legs"
+	case first.GetPaid() != next.computeSliceSum(next.firstAmount, 0, next.settledCount) ||
+		second.GetPaid() != next.computeSliceSum(next.secondAmount, 0, next.settledCount):
+		defect = "has paid amounts that differ from its settled slices"
+	case event.State == pb.TradeSettled && next.settledCount != next.sliceCount:
+		defect = "is SETTLED with unpaid slices"
+	case event.State == pb.TradeCancelled && (next.isInFlight || next.isMatched && !next.isCancelling):
+		defect = "is CANCELLED during a swap, or without the request of both parties"
+	}
+	if defect != "" {
+		l.addViolation(checkDebt, "trade id=%q of %q and %q %s", event.Id, first.GetPayer(), second.GetPayer(), defect)
+	}
+	if event.State >= pb.TradeSettled {
+		l.trades.removeKey(key)
+	} else {
+		l.trades.putValue(key, next)
+	}
+}
+
+// applyPurpose is applyAllocations for a leg of a move or a trade.
+func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
+	purpose, next := event.Leg.GetPurpose(), event.Status.State
+	if purpose.TradeId == "" || l.ledger != slices.Min(event.Terms.Ledgers) {
+		return
+	}
+	key := getTradeKey(event.payer, event.payee, purpose.TradeId)
+	state, isOpen := l.trades.getValue(key)
+	if !isOpen && (l.isTruncated() || isCompletion(event)) {
+		return
+	}
+	// A completion may precede that of earlier slices, and the lost post that has matched the trade.
+	if previous == pb.LegUnknown && !isCompletion(event) {
+		if defect := l.findSliceDefect(event, state); defect != "" {
+			l.addViolation(checkDebt, "%s pays trade id=%q, %s", describeLeg(event), purpose.TradeId, defect)
+		}
+	}
+	if state.isInFlight = isOpenState(next); next == pb.LegClaimed {
+		state.settledCount = max(state.settledCount, purpose.ToSlice)
+	}
+	if isOpen {
+		l.trades.putValue(key, state)
+	}
+}
+
+// findSliceDefect returns why a new leg may not pay state, or "".
+func (l *ledgerAudit) findSliceDefect(event *legEvent, state trade) string {
+	switch purpose := event.Leg.GetPurpose(); {
+	case !state.isMatched || state.isCancelling || l.timeMS < state.dueAtMS:
+		return "which is not open, matched and due"
+	case state.isInFlight || purpose.FromSlice != state.settledCount || purpose.ToSlice > state.sliceCount:
+		return fmt.Sprintf("whose slices %d to %d are not the next ones", purpose.FromSlice, purpose.ToSlice)
+	case event.payer != state.firstPayer || slices.Max(event.Terms.Ledgers) != state.secondLedger ||
+		event.Terms.Amount != state.computeSliceSum(state.firstAmount, purpose.FromSlice, purpose.ToSlice) ||
+		purpose.CounterAmount != state.computeSliceSum(state.secondAmount, purpose.FromSlice, purpose.ToSlice):
+		return "with other ledgers or amounts than agreed"
+	}
+	return ""
+}

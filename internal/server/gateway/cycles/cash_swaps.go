@@ -1,0 +1,39 @@
+package cycles
+
+import (
+	"context"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// callbackReceiver implements outcome.Receiver.
+type callbackReceiver func(*pb.SubmitResult)
+
+func (r callbackReceiver) AddResult(result *pb.SubmitResult) { r(result) }
+
+// SubmitCashSwaps submits moves or trades that this gateway has built. actor may be nil. handle is called once for each,
+// with its index, and must not block. DecodeCycle reads its argument.
+func (s *Service) SubmitCashSwaps(actor *pb.Actor, submissions []*pb.CycleSubmission, handle func(*pb.SubmitResult)) {
+	plan := s.newSubmissionPlan(actor, nil)
+	for index, submission := range submissions {
+		batch := &plan.batches[plan.shards.GetFirst(submission.SubmissionId)-1]
+		batch.Receiver, batch.Actor = callbackReceiver(handle), actor
+		batch.AddSubmission(submission, uint64(index))
+	}
+	plan.submitCycles()
+}
+
+// DecodeCycle returns the cycle of result, which may still be encoded, or nil if result has an error.
+func DecodeCycle(result *pb.SubmitResult) *pb.Cycle {
+	cycle := &pb.Cycle{}
+	if result.Cycle == nil || cycle.UnmarshalVT(pb.Encode(result.Cycle)) != nil {
+		return nil
+	}
+	return cycle
+}
+
+// FindCycle returns the cycle with submissionID as the caller may see it, or nil if no group that answers knows one.
+func (s *Service) FindCycle(ctx context.Context, submissionID string) *pb.Cycle {
+	cycle, _ := s.getVisibleCycle(ctx, &pb.GetCycleRequest{SubmissionId: submissionID})
+	return cycle
+}

@@ -1,0 +1,139 @@
+package moves_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// allowMoves gives the participants mode on three ledgers.
+func allowMoves(t *testing.T, f *apitest.Fixture, mode pb.AutomaticMoves, participants ...string) {
+	t.Helper()
+	var writes []*pb.Write
+	for _, participant := range participants {
+		for ledger := range uint32(3) {
+			writes = append(writes, apitest.NewSettings(ledger+1, participant, &pb.AccountSettings{AutomaticMoves: &mode}))
+		}
+	}
+	f.ApplyWrites(t, writes...)
+}
+
+// addProvider gives "bank" funds and limit on each of ledgers.
+func addProvider(t *testing.T, f *apitest.Fixture, funds, limit int64, ledgers ...uint32) {
+	t.Helper()
+	for _, ledger := range ledgers {
+		f.ApplyWrites(t, apitest.NewDeposit(ledger, "bank", "bank", funds), apitest.NewSettings(ledger, "bank", &pb.AccountSettings{ProviderLimit: &limit}))
+	}
+}
+
+func TestRequestedMove(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "finder_count=0", "ledger.3.currency=EUR")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 900))
+	f.WithdrawMandate(t, "alice")
+	alice, ctx := f.NewParticipantClient("alice"), apitest.NewTestContext(t)
+	requireOutcome := func(requestID string, amount int64, expectedReason pb.RefusalReason) {
+		t.Helper()
+		cycle, err := alice.MoveFunds(ctx, &pb.MoveFundsRequest{FromLedger: 1, ToLedger: 2, Amount: amount, RequestId: requestID})
+		require.NoError(t, err)
+		if cycle.Reason != expectedReason || (cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED) != (expectedReason == 0) {
+			t.Fatalf("request_id=%q has cycle={%v}, expected reason=%s", requestID, cycle, expectedReason)
+		}
+	}
+	const noLiquidity = pb.RefusalReason_REFUSAL_REASON_NO_LIQUIDITY
+	requireOutcome("early", 100, noLiquidity)
+	addProvider(t, f, 5000, 1000, 1, 2)
+	requireOutcome("first", 100, 0)
+	requireOutcome("unfunded", 801, pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "more", 200))
+	requireOutcome("beyond the limit", 901, noLiquidity)
+
+	for _, target := range []string{"ledger/2/leader", "coordinator/leader"} {
+		f.KillNodes(target)
+	}
+	f.KillNodes("gateway")()
+	requireOutcome("early", 100, noLiquidity)
+	requireOutcome("first", 100, 0)
+	f.WaitForBalances(t, "alice", 1000, 100, 0)
+	f.WaitForBalances(t, "bank", 5100, 4900)
+
+	apitest.ExpectError(t, apitest.GetError(alice.MoveFunds(ctx, &pb.MoveFundsRequest{FromLedger: 2, ToLedger: 1, Amount: 100, RequestId: "first"})),
+		apierror.IDConflict, `"first"`)
+	apitest.ExpectError(t, apitest.GetError(alice.MoveFunds(ctx, &pb.MoveFundsRequest{FromLedger: 1, ToLedger: 3, Amount: 1, RequestId: "euro"})),
+		pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH, "EUR")
+	apitest.ExpectError(t, apitest.GetError(alice.MoveFunds(ctx,
+		&pb.MoveFundsRequest{Participant: "bank", FromLedger: 1, ToLedger: 2, Amount: 1, RequestId: "theft"})), apierror.PermissionDenied)
+	liquidity, err := alice.GetLiquidity(ctx, &pb.GetLiquidityRequest{Ledger: 2})
+	if err != nil || liquidity.Ledgers[0].Available != 900 || len(liquidity.Ledgers[0].Providers) > 0 {
+		t.Fatalf("GetLiquidity = {%v}, %v; expected available=900 and no provider's name", liquidity, err)
+	}
+	statement, err := alice.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 2})
+	if entries := statement.GetStatement().GetEntries(); len(entries) != 1 || entries[0].Reference != "move" || entries[0].ObligationId != "" {
+		t.Fatalf("GetStatement = {%v}, %v; expected the receipt of one move", statement, err)
+	}
+	if counts := f.RequireAudit(t); counts.CashLegs != 2 || counts.ValueCleared != 0 {
+		t.Fatalf("the audit has counts=%+v, expected 2 cash legs and no cleared value", counts)
+	}
+}
+
+func TestAutomaticMoveFundsCycle(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1")
+	// Each has its cash on the ledger on which the other owes.
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 900), apitest.NewDeposit(2, "bob", "bob", 100),
+		apitest.NewPost(2, "alice", "x", "bob", 100), apitest.NewPost(1, "bob", "y", "alice", 100))
+	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS, "alice", "bob")
+	clustertest.WaitUntil(t, func() error {
+		debt, err := f.Operator.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 2, Debtor: "alice", Id: "x"})
+		if debt.GetSettled() != 100 {
+			return fmt.Errorf("obligation={%v} and error=%w, expected settled=100", debt, err)
+		}
+		return nil
+	})
+	f.WaitForBalances(t, "alice", 900, 0, 0)
+	f.WaitForBalances(t, "bob", 0, 100, 0)
+	f.RequireAudit(t)
+}
+
+func TestCloseMovesCashAlongChain(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "gateway_count=2")
+	// Only the first member of the chain has cash, and each debt is on another ledger than its debtor's receipt.
+	chain := []string{"a", "b", "c", "d", "e"}
+	f.ApplyWrites(t, apitest.NewDeposit(3, "a", "a", 100), apitest.NewDeposit(1, "passive", "passive", 50), apitest.NewPost(2, "passive", "x", "e", 50))
+	for index, debtor := range chain[:len(chain)-1] {
+		f.ApplyWrites(t, apitest.NewPost(uint32(index%3+1), debtor, "x", chain[index+1], 100))
+	}
+	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE, chain...)
+	addProvider(t, f, 100, 100, 1, 2, 3)
+
+	day := f.CloseDay(t, time.Now().UTC().Format(time.DateOnly), true)
+	var unpaidCounts []uint64
+	for _, ledger := range day.Ledgers {
+		unpaidCounts = append(unpaidCounts, ledger.Totals.GetUnpaidCount())
+	}
+	if !slices.Equal(unpaidCounts, []uint64{0, 1, 0}) {
+		t.Fatalf("the ledgers have unpaid_counts=%v, expected only the debt of the member that has not opted in", unpaidCounts)
+	}
+	f.WaitForBalances(t, "e", 100, 0, 0)
+	f.WaitForBalances(t, "passive", 50, 0, 0)
+	f.WaitForBalances(t, "bank", 0, 100, 200)
+	var references []string
+	for account, err := range f.Operator.IterateDayStatement(t.Context(), &pb.GetDayStatementRequest{Participant: "b"}) {
+		require.NoError(t, err)
+		for _, entry := range account.Entries {
+			references = append(references, fmt.Sprint(account.Ledger, " ", entry.Reference, entry.ObligationId, " ", entry.BalanceChange))
+		}
+	}
+	if expected := []string{"1 x 100", "1 move -100", "2 move 100", "2 x -100"}; !slices.Equal(references, expected) {
+		t.Fatalf("the day's statement has entries=%q, expected %q", references, expected)
+	}
+	f.RequireAudit(t)
+}

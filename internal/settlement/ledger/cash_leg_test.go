@@ -1,0 +1,295 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	roleRequester = pb.MoveRole_MOVE_ROLE_REQUESTER
+	roleAutomatic = pb.MoveRole_MOVE_ROLE_AUTOMATIC
+	roleProvider  = pb.MoveRole_MOVE_ROLE_PROVIDER
+
+	noLiquidity = pb.RefusalReason_REFUSAL_REASON_NO_LIQUIDITY
+	staleTrade  = pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+)
+
+// buildCashLeg locks the leg with the first timeout, in a swap with ledger 2.
+func buildCashLeg(submissionID, payer, payee string, amount int64, purpose *pb.LegPurpose) *reserveCommand {
+	return &reserveCommand{
+		Terms: buildTerms(submissionID, amount, 2, 1), LegIndex: 1, Lock: true, Leg: swap.NewCashLeg(1, payer, payee, amount, purpose),
+	}
+}
+
+// expectReason sends reserve, and checks that the leg is locked unless it is refused with the expected reason.
+func (f *fixture) expectReason(reserve *reserveCommand, expected pb.RefusalReason) {
+	f.t.Helper()
+	status := f.requireAccepted(reserve).Legs[0]
+	if status.Reason != expected || (status.State == pb.LegLocked) != (expected == unrefused) {
+		f.t.Fatalf("submission_id=%q has status={%v}, expected reason=%s", reserve.Terms.SubmissionId, status, expected)
+	}
+}
+
+func (f *fixture) changeMoveSettings(participant string, settings *pb.AccountSettings) {
+	f.t.Helper()
+	command := &pb.UpdateSettingsCommand{RequestId: f.newRequestID(), Participant: participant, Settings: settings}
+	f.requireAccepted(&pb.LedgerCommand{Kind: &pb.LedgerCommand_UpdateSettings{UpdateSettings: command}})
+}
+
+func (f *fixture) readLiquidity(query *pb.LiquidityQuery) *pb.LiquidityResult {
+	return f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Liquidity{Liquidity: query}}).Liquidity
+}
+
+// requireStableSnapshot restarts the ledger, which must not change its snapshot.
+func (f *fixture) requireStableSnapshot() {
+	f.t.Helper()
+	before := f.takeSnapshot()
+	if f.restartLedger(); !bytes.Equal(before, f.takeSnapshot()) {
+		f.t.Fatalf("the snapshot has changed with a restart")
+	}
+}
+
+func TestProviderStaysWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.depositFunds("bank", 1000)
+	buildPayment := func(id string, amount int64) *reserveCommand {
+		return buildCashLeg(id, "bank", "carol", amount, &pb.LegPurpose{PayerRole: roleProvider, PayeeRole: roleRequester})
+	}
+	f.expectReason(buildPayment("without consent", 1), noLiquidity)
+	f.changeMoveSettings("bank", &pb.AccountSettings{ProviderLimit: new(int64(100))})
+	f.expectReason(buildPayment("beyond the limit", 101), noLiquidity)
+	f.expectReason(buildPayment("cancelled", 60), unrefused)
+	f.requireStableSnapshot()
+	f.expectReason(buildPayment("beside the first", 41), pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+	f.requireAccepted(buildCancel(buildPayment("cancelled", 60)))
+	f.expectReason(buildPayment("claimed", 100), unrefused)
+	f.requireAccepted(buildClaim("claimed"))
+	f.requireAccepted(buildPayment("claimed", 100))
+	f.requireStableSnapshot()
+	f.expectFunds("carol", 100, 0, 0)
+	f.expectReason(buildPayment("after the limit", 1), noLiquidity)
+
+	f.expectReason(buildCashLeg("receipt", "alice", "bank", 30, &pb.LegPurpose{PayerRole: roleRequester, PayeeRole: roleProvider}), unrefused)
+	f.requireAccepted(buildClaim("receipt"))
+	if provider := f.readLiquidity(&pb.LiquidityQuery{}).Providers[0]; provider.Provided != 70 || provider.Available != 30 {
+		t.Fatalf("provider={%v}, expected provided=70 and available=30", provider)
+	}
+	f.changeMoveSettings("bank", &pb.AccountSettings{ProviderLimit: new(int64(100))})
+	f.expectReason(buildPayment("after a new limit", 100), unrefused)
+	if debt := f.getObligation("alice", "x"); debt.Settled+debt.Pending != 0 {
+		t.Fatalf("obligation={%v}, expected no move to touch it", debt)
+	}
+}
+
+func TestAutomaticMoveNeedsBothPartiesConsent(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	buildMove := func(id string) *reserveCommand {
+		return buildCashLeg(id, "alice", "bob", 10, &pb.LegPurpose{PayerRole: roleAutomatic, PayeeRole: roleAutomatic})
+	}
+	f.changeMoveSettings("alice", &pb.AccountSettings{AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS)})
+	f.expectReason(buildMove("without the payee"), noLiquidity)
+	f.changeMoveSettings("bob", &pb.AccountSettings{AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE)})
+	f.expectReason(buildMove("before the close"), noLiquidity)
+	f.requireAccepted(buildAdvance(1, pb.DayBegun))
+	f.expectReason(buildMove("during the close"), unrefused)
+	f.requireStableSnapshot()
+	if liquidity := f.readLiquidity(&pb.LiquidityQuery{}); liquidity.AlwaysAccountCount != 1 || liquidity.AutomaticAccountCount != 2 {
+		t.Fatalf("liquidity={%v}, expected one account of each mode", liquidity)
+	}
+	f.changeMoveSettings("alice", &pb.AccountSettings{AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED)})
+	f.expectReason(buildMove("without the payer"), noLiquidity)
+}
+
+func TestPositionsCountOnlyPayableDebts(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.changeMoveSettings("alice", &pb.AccountSettings{AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS), CashReserve: new(int64(25))})
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "hold", Debtor: "alice", Id: "y", Party: "bob", Held: true})
+	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "z", Creditor: "alice", Amount: 7})
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "later", Creditor: "bob", Amount: 1000, ValueDate: 90_000})
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "new", Creditor: "bob", Amount: 2})
+	for maxSequence, expected := range map[uint64]string{0: "alice 75 102 7", 4: "alice 75 100 7"} {
+		var actual string
+		for _, position := range f.readLiquidity(&pb.LiquidityQuery{ListsPositions: true, MaxSequence: maxSequence}).Positions {
+			actual += fmt.Sprint(position.Participant, " ", position.Funds, position.Payable, position.Receivable)
+		}
+		if actual != expected {
+			t.Errorf("max_sequence=%d gives positions=%q, expected %q", maxSequence, actual, expected)
+		}
+	}
+}
+
+func TestPreviousVersionHasNoCashLegs(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixtureInVersion(t, machine.PreviousVersion)
+	f.expectCode(buildCashLeg("s", "alice", "bob", 1, &pb.LegPurpose{PayerRole: roleRequester, PayeeRole: roleRequester}),
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+	f.expectCode(buildTradePost("alice"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+}
+
+// buildTradePost returns party's instruction for "fx": alice pays 100 on ledger 1 and bob 31 on ledger 2, in 3 slices.
+func buildTradePost(party string) *pb.LedgerCommand {
+	post := &pb.PostTradeRequest{
+		Id: "fx", Party: "alice", Counterparty: "bob", PayLedger: 1, PayAmount: 100, ReceiveLedger: 2, ReceiveAmount: 31, SliceCount: 3,
+	}
+	if party == "bob" {
+		post.Party, post.Counterparty, post.PayLedger, post.PayAmount, post.ReceiveLedger, post.ReceiveAmount = "bob", "alice", 2, 31, 1, 100
+	}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_PostTrade{PostTrade: post}}
+}
+
+func (f *fixture) buildTradeCancellation(party, counterparty string, revokes bool) *pb.LedgerCommand {
+	key := &pb.TradeKey{Ledger: 1, Party: party, Counterparty: counterparty, Id: "fx"}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelTrade{CancelTrade: &pb.CancelTradeRequest{Key: key, RequestId: f.newRequestID(), Revoke: revokes}}}
+}
+
+func buildSlices(submissionID string, fromSlice, toSlice uint32, amount, counterAmount int64) *reserveCommand {
+	return buildCashLeg(submissionID, "alice", "bob", amount,
+		&pb.LegPurpose{TradeId: "fx", FromSlice: fromSlice, ToSlice: toSlice, CounterAmount: counterAmount})
+}
+
+func (f *fixture) expectTrade(state pb.TradeState, settledSliceCount uint32) {
+	f.t.Helper()
+	query := &pb.TradesQuery{Key: &pb.TradeKey{Party: "bob", Counterparty: "alice", Id: "fx"}}
+	trade := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: query}}).Trades[0]
+	if trade.State != state || trade.SettledSliceCount != settledSliceCount {
+		f.t.Fatalf("trade={%v}, expected state=%s and settled_slice_count=%d", trade, state, settledSliceCount)
+	}
+}
+
+func newMatchedFixture(t *testing.T) *fixture {
+	f := newFundedFixture(t)
+	f.requireAccepted(buildTradePost("alice"))
+	f.requireAccepted(buildTradePost("bob"))
+	return f
+}
+
+func TestTradeGrantsOnlyItsNextAgreedSlices(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(buildTradePost("alice"))
+	f.expectReason(buildSlices("unmatched", 0, 1, 33, 10), staleTrade)
+	mismatch := buildTradePost("bob")
+	mismatch.GetPostTrade().PayAmount--
+	f.expectCode(mismatch, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+	f.requireAccepted(buildTradePost("bob"))
+
+	otherLedger, reversed := buildSlices("other ledger", 0, 1, 33, 10), buildSlices("reversed", 0, 1, 33, 10)
+	otherLedger.Terms.Ledgers[0], reversed.Leg.Payer, reversed.Leg.Payee = 3, "bob", "alice"
+	for _, reserve := range []*reserveCommand{
+		otherLedger, reversed, buildSlices("amount", 0, 1, 34, 10), buildSlices("counter amount", 0, 1, 33, 9),
+		buildSlices("skipped slice", 1, 2, 33, 10), buildSlices("extra slice", 0, 4, 133, 41),
+	} {
+		f.expectReason(reserve, staleTrade)
+	}
+	f.expectReason(buildSlices("refunded", 0, 2, 66, 20), unrefused)
+	f.requireStableSnapshot()
+	f.expectReason(buildSlices("concurrent", 0, 1, 33, 10), pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+	f.requireAccepted(buildCancel(buildSlices("refunded", 0, 2, 66, 20)))
+	f.expectReason(buildSlices("first", 0, 1, 33, 10), unrefused)
+	f.requireAccepted(buildClaim("first"))
+	f.expectReason(buildSlices("repeated slice", 0, 1, 33, 10), staleTrade)
+	f.expectReason(buildSlices("rest", 1, 3, 67, 21), unrefused)
+	f.requireAccepted(buildClaim("rest"))
+	f.requireStableSnapshot()
+	f.expectTrade(pb.TradeSettled, 3)
+	f.expectFunds("bob", 100, 0, 0)
+	if result := f.requireAccepted(buildTradePost("alice")); !result.Duplicate || result.Trade.State != pb.TradeSettled {
+		t.Fatalf("the repeated post has result={%v}, expected a duplicate of the settled trade", result)
+	}
+}
+
+func TestMatchedTradeNeedsBothCancellations(t *testing.T) {
+	t.Parallel()
+	f := newMatchedFixture(t)
+	f.requireAccepted(f.buildTradeCancellation("bob", "alice", false))
+	f.requireAccepted(f.buildTradeCancellation("bob", "alice", true))
+	f.requireAccepted(f.buildTradeCancellation("alice", "bob", false))
+	f.expectTrade(pb.TradeMatched, 0)
+	f.expectReason(buildSlices("in flight", 0, 1, 33, 10), unrefused)
+	f.requireAccepted(f.buildTradeCancellation("bob", "alice", false))
+	f.expectCode(f.buildTradeCancellation("alice", "bob", true), pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
+	f.expectTrade(pb.TradeMatched, 0)
+	f.requireAccepted(buildClaim("in flight"))
+	f.expectTrade(pb.TradeCancelled, 1)
+	f.expectReason(buildSlices("late", 1, 2, 33, 10), staleTrade)
+	f.expectFunds("alice", 67, 0, 0)
+}
+
+func TestCancelledInstructionIsNeverMatched(t *testing.T) {
+	t.Parallel()
+	for party, counterparty := range map[string]string{"alice": "bob", "bob": "alice"} {
+		f := newFundedFixture(t)
+		f.requireAccepted(buildTradePost("alice"))
+		f.requireAccepted(f.buildTradeCancellation(party, counterparty, false))
+		f.expectCode(buildTradePost("bob"), pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
+		f.requireAccepted(buildTradePost("alice"))
+		f.expectTrade(pb.TradeCancelled, 0)
+	}
+}
+
+func TestRejectedTradeStaysRejected(t *testing.T) {
+	t.Parallel()
+	f, rejected := newFundedFixture(t), buildTradePost("alice")
+	rejected.Rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "bob is no member")
+	f.expectCode(rejected, pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+	f.expectCode(buildTradePost("alice"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+}
+
+func TestLostTradeLegIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	for keptPostCount := range 3 {
+		f := newFundedFixture(t)
+		posts := []*pb.LedgerCommand{buildTradePost("alice"), buildTradePost("bob")}
+		for _, post := range posts[:keptPostCount] {
+			f.requireAccepted(post)
+		}
+		f.acceptLoss(firstTimeoutMS)
+		f.expectCode(f.buildTradeCancellation("alice", "bob", false), pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
+		for _, lost := range []*reserveCommand{buildSlices("second", 1, 2, 33, 10), buildSlices("first", 0, 1, 33, 10)} {
+			f.expectCompletion(buildLostLegs(lost), unrefused, false)
+			f.expectCompletion(buildLostLegs(lost), unrefused, true)
+		}
+		f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+		f.requireStableSnapshot()
+		for _, post := range posts {
+			f.requireAccepted(post)
+		}
+		f.expectTrade(pb.TradeMatched, 2)
+		f.expectFunds("bob", 66, 0, 0)
+	}
+}
+
+func TestLostMoveLegNeedsNoConsent(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	lost := buildCashLeg("s", "alice", "carol", 30, &pb.LegPurpose{PayerRole: roleProvider, PayeeRole: roleAutomatic})
+	f.expectCompletion(buildLostLegs(lost), unrefused, false)
+	f.expectFunds("carol", 30, 0, 0)
+}
+
+func TestJobLeaseHasOneHolder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	requireHeld := func(holder string, expected bool) {
+		t.Helper()
+		command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_LeaseJob{LeaseJob: &pb.JobLease{Job: "moves", Holder: holder}}}
+		if isHeld := !f.requireAccepted(command).Duplicate; isHeld != expected {
+			t.Fatalf("holder=%q has isHeld=%t, expected %t", holder, isHeld, expected)
+		}
+	}
+	requireHeld("first", true)
+	f.requireStableSnapshot()
+	requireHeld("second", false)
+	requireHeld("first", true)
+	f.advanceTo(startMS + swap.JobLeaseMS)
+	requireHeld("second", true)
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
+	"github.com/cervane/cervane/internal/settlement/ledger/trades"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// keepsTrade reports whether this ledger keeps the trade of a swap. The other ledger checks only its payer's funds, which
+// suffices because neither leg is claimed unless both are granted.
+func (l *Ledger) keepsTrade(state *swaps.Swap) bool {
+	return uint32(slices.Min(state.GetLedgers())) == l.config.ID
+}
+
+func (l *Ledger) getLegTradeKey(source *swaps.Leg, purpose *pb.LegPurpose) trades.Key {
+	return trades.NewKey(l.accounts.GetName(source.Payer), l.accounts.GetName(source.Payee), purpose.TradeId)
+}
+
+// isTradeReady reports whether a swap may settle further slices of trade, which may be nil, once none is in flight.
+func isTradeReady(trade *pb.Trade, timeMS int64) bool {
+	return trade.GetState() == pb.TradeMatched && !trade.IsCancelling() && trade.DueAtMs <= timeMS
+}
+
+// checkTradeLeg compares both amounts and both ledgers of the swap with the trade's next slices.
+func (l *Ledger) checkTradeLeg(state *swaps.Swap, target *swaps.Leg, purpose *pb.LegPurpose) pb.RefusalReason {
+	if state.HopCount != 2 || state.Ledgers[0] == state.Ledgers[1] {
+		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+	}
+	if !l.keepsTrade(state) {
+		return noRefusal
+	}
+	switch trade := l.cashLegs.trades.FindTrade(l.getLegTradeKey(target, purpose)); {
+	case !isTradeReady(trade, l.timeMS),
+		trade.First.Payer != l.accounts.GetName(target.Payer),
+		trade.Second.Ledger != uint32(slices.Max(state.GetLedgers())),
+		purpose.FromSlice != trade.SettledSliceCount || purpose.ToSlice > trade.SliceCount,
+		state.Amount != swap.GetSliceAmount(trade, trade.First, purpose.ToSlice),
+		purpose.CounterAmount != swap.GetSliceAmount(trade, trade.Second, purpose.ToSlice):
+		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+	case trade.PendingSliceCount > 0:
+		return pb.RefusalReason_REFUSAL_REASON_CONTENTION
+	}
+	return noRefusal
+}
+
+// applyTradeLeg follows the grant and the end of a leg. The trade is open and matched, unless the ledger has lost a post
+// and completes the leg.
+func (l *Ledger) applyTradeLeg(source *swaps.Leg, purpose *pb.LegPurpose) {
+	key, isClaimed := l.getLegTradeKey(source, purpose), source.GetState() == pb.LegClaimed
+	existing := l.cashLegs.trades.FindTrade(key)
+	if existing == nil {
+		// A repeated post then starts after these slices.
+		if used, _ := l.history.GetID(getTradeIDKey(key)); isClaimed && used.Verdict == 0 {
+			l.history.PutID(getTradeIDKey(key), machine.IDRecord{Detail: max(used.Detail, purpose.ToSlice)})
+		}
+		return
+	}
+	trade := proto.CloneOf(existing)
+	trade.First.IsPosted, trade.Second.IsPosted, trade.PendingSliceCount = true, true, 0
+	if source.IsGranted() {
+		trade.PendingSliceCount = purpose.ToSlice - purpose.FromSlice
+		l.cashLegs.trades.StoreTrade(trade)
+		return
+	}
+	if isClaimed {
+		trade.SettledSliceCount = min(max(trade.SettledSliceCount, purpose.ToSlice), trade.SliceCount)
+	}
+	if isClaimed || trade.IsCancelling() {
+		l.updateTrade(trade)
+	} else {
+		l.cashLegs.trades.StoreTrade(trade)
+	}
+}
+
+// readTrades answers a pb.TradesQuery. The page token is the next sequence.
+func (l *Ledger) readTrades(query *pb.TradesQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	if query.Key != nil {
+		return l.readTrade(query.Key, result), nil
+	}
+	var firstSequence uint64
+	if _, err := decodePageToken(query.PageToken, &firstSequence); err != nil {
+		return nil, err
+	}
+	view, timeMS := l.cashLegs.trades.CaptureView(), l.timeMS
+	isMatch := func(trade *pb.Trade) bool {
+		return (query.Participant == "" || query.Participant == trade.First.Payer || query.Participant == trade.Second.Payer) &&
+			trade.State == cmp.Or(query.State, trade.State) &&
+			(query.ReadyBeforeMs == 0 || isTradeReady(trade, timeMS) && trade.PendingSliceCount == 0 && trade.MatchedAtMs < query.ReadyBeforeMs)
+	}
+	return func(history machine.HistoryReader) error {
+		budget, pacer := pb.NewPageBudget(query.Limit), scanPacer{history: history}
+		for trade := range view.ListTrades(firstSequence) {
+			if err := pacer.admitStep(); err != nil {
+				return err
+			}
+			if !isMatch(trade) {
+				continue
+			}
+			if budget.IsSpent() {
+				result.NextPageToken = encodePageToken(new(trade.Sequence))
+				break
+			}
+			result.Trades = append(result.Trades, trade)
+			budget.ChargeItem(trade)
+		}
+		return nil
+	}, nil
+}
+
+func (l *Ledger) readTrade(request *pb.TradeKey, result *pb.LedgerQueryResult) historyStep {
+	key, ledger := trades.NewKey(request.Party, request.Counterparty, request.Id), l.config.ID
+	if open := l.cashLegs.trades.FindTrade(key); open != nil {
+		result.Trades = []*pb.Trade{open}
+		return nil
+	}
+	return func(history machine.HistoryReader) error {
+		encoded, err := history.Get(appendKey(nil, keyTrade, key.LowerParty, key.HigherParty, key.ID))
+		if err != nil || encoded == nil {
+			result.Error = newMissingTradeError(ledger, request)
+			return err
+		}
+		result.Trades = []*pb.Trade{{}}
+		return result.Trades[0].UnmarshalVT(encoded)
+	}
+}

@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/trades"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The lower-numbered ledger of a trade keeps all of it, so one log orders its posts, cancellations and swaps. A trade is
+// no obligation, so no cycle, payment or close can reach either side. See journal/decisions/trades.md.
+
+const (
+	// maxOpenTrades bounds a ledger's memory (S10), and maxPostedTrades one participant's share of it.
+	maxOpenTrades, maxPostedTrades = 1_000_000, 250_000
+
+	// keyTrade, both parties in order, ID: a closed pb.Trade.
+	keyTrade = 'T'
+	// idTrade is a kind of used ID: a closed trade, with the digest of its terms, its state as the verdict and its
+	// settled slices as the detail. Without a verdict, the ledger has lost the trade, and completed legs of those slices.
+	idTrade = 'T'
+	// idRejectedTrade is a kind of used ID: a post with one party's terms, whose verdict is a pb.ErrorCode.
+	idRejectedTrade = 'J'
+)
+
+func getTradeIDKey(key trades.Key) machine.IDKey {
+	return machine.NewIDKey(idTrade, key.LowerParty, key.HigherParty+"\x00"+key.ID)
+}
+
+// computeTradeDigest covers what both parties must state.
+func computeTradeDigest(trade *pb.Trade) uint64 {
+	selectTerms := func(side *pb.TradeSide) *pb.TradeSide {
+		return &pb.TradeSide{Payer: side.Payer, Ledger: side.Ledger, Amount: side.Amount}
+	}
+	return computeCommandDigest(&pb.Trade{
+		Id: trade.Id, First: selectTerms(trade.First), Second: selectTerms(trade.Second),
+		ValueDate: trade.ValueDate, SliceCount: trade.SliceCount,
+	})
+}
+
+// applyCashLegCommand executes a post_trade, a cancel_trade or a lease_job.
+func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult {
+	if l.version < machine.VersionCashLegs {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
+	}
+	if lease := command.GetLeaseJob(); lease != nil {
+		return l.leaseJob(lease)
+	}
+	// A lost leg may have settled the trade.
+	if rejection := cmp.Or(l.checkCompleted(""), l.checkPaymentsAllowed()); rejection != nil {
+		return rejection
+	}
+	if request := command.GetCancelTrade(); request != nil {
+		return l.applyOnce(request.Key.GetParty(), request.RequestId, command, func() *pb.LedgerResult { return l.cancelTrade(request) })
+	}
+	return l.postTrade(command.GetPostTrade(), command.Rejection)
+}
+
+// postTrade takes pb.LedgerCommand.rejection, which does not apply to a repetition.
+func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Error) *pb.LedgerResult {
+	trade, err := swap.BuildTrade(request)
+	if err == nil && trade.First.Ledger != l.config.ID {
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "ledger=%d keeps the trade, not %d", trade.First.Ledger, l.config.ID)
+	}
+	if err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	key, digest := trades.GetKey(trade), computeTradeDigest(trade)
+	existing := l.cashLegs.trades.FindTrade(key)
+	used, _ := l.history.GetID(getTradeIDKey(key))
+	if existing == nil && used.Verdict != 0 {
+		existing = l.loadClosedTrade(key)
+	}
+	if existing != nil && computeTradeDigest(existing) != digest {
+		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "trade id=%q was posted with %s", key.ID, formatTerms(existing, request.Party))
+	}
+	switch ownSide, _ := existing.GetSides(request.Party); {
+	case ownSide.GetIsPosted():
+		return &pb.LedgerResult{Duplicate: true, Trade: existing}
+	case used.Verdict == 0:
+	case existing == nil && used.Digest != digest:
+		return rejectConflict(l.config.ID, request.Party, key.ID)
+	case existing == nil:
+		return &pb.LedgerResult{Duplicate: true, Trade: rebuildClosedTrade(trade, used)}
+	default:
+		return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q was cancelled before it was matched", key.ID)
+	}
+	if rejection := l.admitTrade(request, digest, gatewayRejection); rejection != nil {
+		return rejection
+	}
+	if existing != nil {
+		trade = proto.CloneOf(existing)
+	} else {
+		l.startTrade(trade, used.Detail)
+	}
+	ownSide, _ := trade.GetSides(request.Party)
+	ownSide.IsPosted = true
+	l.updateTrade(trade)
+	return &pb.LedgerResult{Trade: trade}
+}
+
+// formatTerms describes trade as party would post it.
+func formatTerms(trade *pb.Trade, party string) string {
+	paid, received := trade.GetSides(party)
+	return fmt.Sprintf("other terms: for party=%q, pay_ledger=%d, pay_amount=%d, receive_ledger=%d, receive_amount=%d, "+
+		"value_date=%q and slice_count=%d", party, paid.Ledger, paid.Amount, received.Ledger, received.Amount, trade.ValueDate, trade.SliceCount)
+}
+
+// admitTrade opens both parties' accounts, or returns a rejection. It stores a final one, so that a delayed duplicate
+// cannot post a trade that its client was told had been rejected.
+func (l *Ledger) admitTrade(request *pb.PostTradeRequest, digest uint64, gatewayRejection *pb.Error) *pb.LedgerResult {
+	idKey := machine.NewIDKey(idRejectedTrade, request.Party, fmt.Sprint(digest))
+	if record, isRejected := l.history.GetID(idKey); isRejected {
+		code := pb.ErrorCode(record.Verdict)
+		result := newRejection(code, "trade id=%q was rejected with %s; use a new ID to try again", request.Id, formatCode(code))
+		result.Duplicate = true
+		return result
+	}
+	rejection := l.checkNotRetired()
+	switch openCount, _ := l.cashLegs.trades.GetCounts(); {
+	case gatewayRejection != nil:
+		rejection = &pb.LedgerResult{Error: gatewayRejection}
+	case openCount >= maxOpenTrades || l.cashLegs.trades.GetPostedCount(request.Party) >= maxPostedTrades:
+		rejection = newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"ledger=%d keeps at most %d open trades, and %d for one party", l.config.ID, maxOpenTrades, maxPostedTrades)
+	}
+	for _, name := range [...]string{request.Party, request.Counterparty} {
+		if rejection == nil {
+			_, rejection = l.openAccount(name)
+		}
+	}
+	if rejection == nil && l.accounts.GetAccount(l.accounts.FindNumber(request.Party)).IsSuspended() {
+		rejection = newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "party=%q is suspended on ledger=%d", request.Party, l.config.ID)
+	}
+	if rejection != nil && !rejection.Error.Retryable {
+		l.history.PutID(idKey, machine.IDRecord{Verdict: uint16(rejection.Error.Code)})
+	}
+	return rejection
+}
+
+// startTrade completes a result of swap.BuildTrade. completedSliceCount is 0 unless the ledger had lost the trade.
+func (l *Ledger) startTrade(trade *pb.Trade, completedSliceCount uint32) {
+	l.cashLegs.lastTradeSequence++
+	trade.Sequence, trade.PostedAtMs = l.cashLegs.lastTradeSequence, l.timeMS
+	if valueDate, _ := swap.ParseDate("value_date", trade.ValueDate); valueDate != 0 {
+		trade.DueAtMs = l.getDueTimeMS(valueDate)
+	}
+	trade.SettledSliceCount = min(completedSliceCount, trade.SliceCount)
+}
+
+// updateTrade derives the state and the paid amounts of a new or cloned trade, and stores and emits it.
+func (l *Ledger) updateTrade(trade *pb.Trade) {
+	setPaidAmounts(trade)
+	trade.State = pb.TradeUnmatched
+	if trade.First.IsPosted && trade.Second.IsPosted {
+		trade.State, trade.MatchedAtMs = pb.TradeMatched, cmp.Or(trade.MatchedAtMs, l.timeMS)
+	}
+	switch {
+	case trade.PendingSliceCount > 0:
+	case trade.State == pb.TradeMatched && trade.SettledSliceCount == trade.SliceCount:
+		trade.State = pb.TradeSettled
+	case trade.IsCancelling():
+		trade.State = pb.TradeCancelled
+	}
+	if key := trades.GetKey(trade); trade.State >= pb.TradeSettled {
+		trade.ClosedAtMs = l.timeMS
+		l.storeMessage(l.buildKey(keyTrade, key.LowerParty, key.HigherParty, key.ID), trade)
+		l.history.PutID(getTradeIDKey(key),
+			machine.IDRecord{Digest: computeTradeDigest(trade), Detail: trade.SettledSliceCount, Verdict: uint16(trade.State)})
+	}
+	l.cashLegs.trades.StoreTrade(trade)
+	l.emitEvent(l.accounts.FindNumber(trade.First.Payer), l.accounts.FindNumber(trade.Second.Payer),
+		&pb.LedgerEvent{Kind: &pb.LedgerEvent_Trade{Trade: trade}})
+}
+
+func setPaidAmounts(trade *pb.Trade) {
+	for _, side := range [...]*pb.TradeSide{trade.First, trade.Second} {
+		side.Paid = swap.GetPaidAmount(trade, side, trade.SettledSliceCount)
+	}
+}
+
+// loadClosedTrade returns nil for a trade that is open or unknown, or has expired from history.
+func (l *Ledger) loadClosedTrade(key trades.Key) *pb.Trade {
+	return loadMessage[pb.Trade](l, l.buildKey(keyTrade, key.LowerParty, key.HigherParty, key.ID))
+}
+
+// rebuildClosedTrade gives a result of swap.BuildTrade the final state that its used ID has kept.
+func rebuildClosedTrade(trade *pb.Trade, used machine.IDRecord) *pb.Trade {
+	trade.State, trade.SettledSliceCount = pb.TradeState(used.Verdict), used.Detail
+	setPaidAmounts(trade)
+	return trade
+}
+
+func (l *Ledger) cancelTrade(request *pb.CancelTradeRequest) *pb.LedgerResult {
+	if err := swap.ValidateTradeKey(request.Key); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	party, key := request.Key.Party, trades.NewKey(request.Key.Party, request.Key.Counterparty, request.Key.Id)
+	existing := l.cashLegs.trades.FindTrade(key)
+	switch ownSide, _ := existing.GetSides(party); {
+	case existing == nil:
+		if used, _ := l.history.GetID(getTradeIDKey(key)); used.Verdict != 0 {
+			return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q has state=%s", key.ID, pb.TradeState(used.Verdict))
+		}
+		return &pb.LedgerResult{Error: newMissingTradeError(l.config.ID, request.Key)}
+	case ownSide.CancelRequested != request.Revoke:
+		return &pb.LedgerResult{Trade: existing}
+	case existing.IsCancelling():
+		return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "both parties have cancelled trade id=%q", key.ID)
+	}
+	trade := proto.CloneOf(existing)
+	ownSide, _ := trade.GetSides(party)
+	ownSide.CancelRequested = !request.Revoke
+	l.updateTrade(trade)
+	return &pb.LedgerResult{Trade: trade}
+}
+
+func newMissingTradeError(ledger uint32, key *pb.TradeKey) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "ledger=%d keeps no trade with id=%q between %q and %q; "+
+		"the lower-numbered ledger of a trade keeps it", ledger, key.Id, key.Party, key.Counterparty)
+}

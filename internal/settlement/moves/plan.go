@@ -1,0 +1,160 @@
+package moves
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// absentProvider is the provider of a requested move for which the book has none. The ledgers refuse that move, so its
+// request ID gets a final outcome by the usual path.
+const absentProvider = "$provider"
+
+// route is a pair of a transfer's from and to.
+type route [2]uint32
+
+type planner struct {
+	ledgers []uint32
+	// queues has the unfinished transfers of each route, in order of priority.
+	queues    map[route][]*transfer
+	providers providerPool
+	swaps     []*pb.CycleSubmission
+}
+
+// PlanMoves returns swaps, without IDs, that the book's funds cover all at once.
+func PlanMoves(book Book) []*pb.CycleSubmission {
+	p := &planner{ledgers: slices.Sorted(maps.Keys(book)), queues: map[route][]*transfer{}}
+	transfers := listTransfers(book)
+	p.providers = newProviderPool(book, transfers)
+	for _, added := range transfers {
+		p.queues[route{added.from, added.to}] = append(p.queues[route{added.from, added.to}], added)
+	}
+	// Short rings come first, because they take the fewest legs.
+	for maxLength := swap.MinHops; maxLength <= swap.MaxHops; maxLength++ {
+		for _, ledger := range p.ledgers {
+			for path := p.findPath(ledger, ledger, maxLength); path != nil; path = p.findPath(ledger, ledger, maxLength) {
+				for p.addSwap(path) {
+				}
+			}
+		}
+	}
+	// A provider serves every transfer of a path with one payment, so long paths come first.
+	for length := swap.MaxHops - 1; length >= 1; length-- {
+		for _, from := range p.ledgers {
+			for _, to := range p.ledgers {
+				for from != to && p.providers.findProvider(from, to, nil) != nil {
+					path := p.findPath(from, to, length)
+					if len(path) != length+1 {
+						break
+					}
+					for p.addSwap(path) {
+					}
+				}
+			}
+		}
+	}
+	return p.swaps
+}
+
+// findPath returns the ledgers of a shortest chain of at most maxLength routes with transfers, from and to included, or nil.
+func (p *planner) findPath(from, to uint32, maxLength int) []uint32 {
+	isReached := map[uint32]bool{}
+	for paths := [][]uint32{{from}}; len(paths) > 0 && len(paths[0]) <= maxLength; paths = paths[1:] {
+		path := paths[0]
+		for _, next := range p.ledgers {
+			if isReached[next] || len(p.queues[route{path[len(path)-1], next}]) == 0 {
+				continue
+			}
+			extended := append(slices.Clip(path), next)
+			if next == to {
+				return extended
+			}
+			if isReached[next] = true; next != from {
+				paths = append(paths, extended)
+			}
+		}
+	}
+	return nil
+}
+
+// addSwap takes the first transfer of each route of path, and a provider unless path is a ring. It returns false if one
+// of them is used up. Otherwise it finishes or drops a transfer, or uses up a provider.
+func (p *planner) addSwap(path []uint32) bool {
+	var ring []*transfer
+	for index := range len(path) - 1 {
+		key := route{path[index], path[index+1]}
+		queue := p.queues[key]
+		if len(queue) == 0 {
+			return false
+		}
+		// The payers of a swap are distinct.
+		selected := slices.IndexFunc(queue, func(candidate *transfer) bool { return !hasParticipant(ring, candidate.participant) })
+		if selected < 0 {
+			p.queues[key] = queue[1:]
+			return true
+		}
+		queue[0], queue[selected] = queue[selected], queue[0]
+		ring = append(ring, queue[0])
+	}
+	from, to, members := path[0], path[len(path)-1], ring
+	var provider *pb.Provider
+	if from != to {
+		if provider = p.providers.findProvider(from, to, ring); provider == nil {
+			if p.providers.findProvider(from, to, nil) == nil {
+				return false
+			}
+			// The only provider is a member of the ring.
+			index := slices.IndexFunc(ring, func(member *transfer) bool { return p.providers[to][member.participant] != nil })
+			p.dropTransfer(ring[index])
+			return true
+		}
+		ring = append(ring, &transfer{provider.Participant, pb.MoveRole_MOVE_ROLE_PROVIDER, to, from, provider.Available})
+	}
+	amount := swap.MaxAmount
+	for _, part := range ring {
+		amount = min(amount, part.amount)
+	}
+	for _, member := range members {
+		if member.amount -= amount; member.amount == 0 {
+			p.dropTransfer(member)
+		}
+	}
+	if provider != nil {
+		provider.Available -= amount
+	}
+	p.swaps = append(p.swaps, buildSwap(ring, amount))
+	return true
+}
+
+// dropTransfer takes the first transfer of its queue.
+func (p *planner) dropTransfer(first *transfer) {
+	p.queues[route{first.from, first.to}] = p.queues[route{first.from, first.to}][1:]
+}
+
+func hasParticipant(ring []*transfer, name string) bool {
+	return slices.ContainsFunc(ring, func(member *transfer) bool { return member.participant == name })
+}
+
+// buildSwap takes transfers of which each ends on the ledger where the next starts. So each pays the previous one.
+func buildSwap(ring []*transfer, amount int64) *pb.CycleSubmission {
+	submission := &pb.CycleSubmission{Amount: amount}
+	for index, payer := range slices.Backward(ring) {
+		payee := ring[(index+len(ring)-1)%len(ring)]
+		submission.Legs = append(submission.Legs, swap.NewCashLeg(payer.from, payer.participant, payee.participant, amount,
+			&pb.LegPurpose{PayerRole: payer.role, PayeeRole: payee.role}))
+	}
+	return submission
+}
+
+// PlanRequestedMove returns the swap, without an ID, of a valid request with the provider that has the most available.
+func PlanRequestedMove(book Book, request *pb.MoveFundsRequest) *pb.CycleSubmission {
+	from, to := request.FromLedger, request.ToLedger
+	ring := []*transfer{{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to}}
+	name := absentProvider
+	if provider := newProviderPool(book, nil).findProvider(from, to, ring); provider.GetAvailable() >= request.Amount {
+		name = provider.Participant
+	}
+	return buildSwap(append(ring, &transfer{participant: name, role: pb.MoveRole_MOVE_ROLE_PROVIDER, from: to, to: from}), request.Amount)
+}

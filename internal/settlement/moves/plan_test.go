@@ -1,0 +1,107 @@
+package moves_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/cervane/cervane/internal/settlement/moves"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+type account struct {
+	participant string
+	ledger      uint32
+}
+
+// newBook gives each ledger from 1 to ledgerCount the provider "bank", with available.
+func newBook(ledgerCount uint32, available int64) moves.Book {
+	book := moves.Book{}
+	for index := range ledgerCount {
+		book[index+1] = &pb.LiquidityResult{Providers: []*pb.Provider{{Participant: "bank", Available: available}}}
+	}
+	return book
+}
+
+func addNeed(book moves.Book, participant string, from, to uint32, amount int64) {
+	book[from].Positions = append(book[from].Positions, &pb.CashPosition{Participant: participant, Funds: amount})
+	book[to].Positions = append(book[to].Positions, &pb.CashPosition{Participant: participant, Payable: amount})
+}
+
+func describeSwaps(swaps []*pb.CycleSubmission) (texts []string) {
+	for _, submission := range swaps {
+		text := fmt.Sprint(submission.Amount)
+		for _, leg := range submission.Legs {
+			text += fmt.Sprintf(" %s@%d", leg.Payer, leg.Ledger)
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func TestProviderCoversOnlyUnmatchedNeeds(t *testing.T) {
+	t.Parallel()
+	book := newBook(3, 1000)
+	addNeed(book, "alice", 1, 2, 100)
+	addNeed(book, "bob", 2, 1, 30)
+	addNeed(book, "carol", 2, 3, 60)
+	addNeed(book, "dave", 3, 1, 50)
+	expected := []string{"30 bob@2 alice@1", "50 dave@3 carol@2 alice@1", "10 bank@3 carol@2 alice@1", "10 bank@2 alice@1"}
+	if actual := describeSwaps(moves.PlanMoves(book)); !slices.Equal(actual, expected) {
+		t.Fatalf("swaps=%q, expected %q", actual, expected)
+	}
+}
+
+func TestCashGoesFirstWhereNoReceiptCoversDebts(t *testing.T) {
+	t.Parallel()
+	book := newBook(3, 1000)
+	book[1].Positions = []*pb.CashPosition{{Participant: "alice", Funds: 70, Payable: 10}}
+	book[2].Positions = []*pb.CashPosition{{Participant: "alice", Payable: 500, Receivable: 500}}
+	book[3].Positions = []*pb.CashPosition{{Participant: "alice", Payable: 50}}
+	expected := []string{"10 bank@2 alice@1", "50 bank@3 alice@1"}
+	if actual := describeSwaps(moves.PlanMoves(book)); !slices.Equal(actual, expected) {
+		t.Fatalf("swaps=%q, expected %q", actual, expected)
+	}
+}
+
+// The swaps are closed rings, all funded at once, that take no cash from a debt and bring none beyond one.
+func TestPlanIsFundedAndNeeded(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		amounts, book := rapid.Int64Range(0, 20), newBook(rapid.Uint32Range(2, 10).Draw(t, "ledger_count"), 0)
+		// limits has what an account may pay, and needs what it may receive other than as a provider.
+		limits, needs := map[account]int64{}, map[account]int64{}
+		for ledger := uint32(1); book[ledger] != nil; ledger++ {
+			source := book[ledger]
+			source.Providers[0].Available = amounts.Draw(t, "available")
+			limits[account{"bank", ledger}] = source.Providers[0].Available
+			for _, name := range rapid.SliceOfDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "bank"}), rapid.ID).Draw(t, "names") {
+				position := &pb.CashPosition{
+					Participant: name, Funds: amounts.Draw(t, "funds"), Payable: amounts.Draw(t, "payable"), Receivable: amounts.Draw(t, "receivable"),
+				}
+				source.Positions = append(source.Positions, position)
+				limits[account{name, ledger}], needs[account{name, ledger}] = position.Funds-position.Payable, position.Payable-position.Funds
+			}
+		}
+		for _, submission := range moves.PlanMoves(book) {
+			payers, ledgers := map[string]bool{}, map[uint32]bool{}
+			for index, leg := range submission.Legs {
+				next, payer, payee := submission.Legs[(index+1)%len(submission.Legs)], account{leg.Payer, leg.Ledger}, account{leg.Payee, leg.Ledger}
+				payers[leg.Payer], ledgers[leg.Ledger], limits[payer] = true, true, limits[payer]-submission.Amount
+				isNeeded := true
+				if leg.GetPurpose().PayeeRole != pb.MoveRole_MOVE_ROLE_PROVIDER {
+					needs[payee] -= submission.Amount
+					isNeeded = needs[payee] >= 0
+				}
+				if leg.Payee != next.Payer || leg.GetPurpose().PayeeRole != next.GetPurpose().PayerRole || limits[payer] < 0 || !isNeeded {
+					t.Fatalf("leg={%v} of {%v} is not closed, funded or needed", leg, submission)
+				}
+			}
+			if count := len(submission.Legs); submission.Amount < 1 || len(payers) != count || len(ledgers) != count || count > 8 {
+				t.Fatalf("submission={%v}, expected an amount, and at most 8 distinct payers and ledgers", submission)
+			}
+		}
+	})
+}

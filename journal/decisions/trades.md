@@ -1,0 +1,39 @@
+# Trades settle payment versus payment
+
+## Problem
+
+A USD/EUR trade could only be posted as two debts. No cycle spans currencies, so they stayed open, and `day close --pay-due` paid the funded side alone.
+
+## Design
+
+**The lower-numbered ledger keeps the whole trade**, in a table of its own. One log then orders both posts, both cancellations and every swap. That ledger grants its
+[cash leg](cash-legs.md) only for the next slices of a matched, due trade, after comparing both amounts and both ledgers. The other ledger checks only funds. That suffices,
+because neither leg is claimed unless both are locked.
+
+**A trade is no obligation.** Cycles, direct payments, intraday payments and the close read the table of debts, so none can reach a side, and none needs a check.
+
+**Slices.** After k of N slices a side has paid floor(amount x k / N), in 128 bits. N is at most the smaller amount, so every slice pays something on both sides.
+One swap takes as many slices as both payers fund, and one is in flight at a time.
+
+**Cancellation.** Either party ends an unmatched trade. A matched one needs both, and a swap in flight finishes first. A request can be revoked: otherwise the other
+party could cancel at any later time, whenever the rate had moved against it.
+
+**Who submits.** The gateway that gets the matching post reads both parties' funds and submits at once. One gateway also sweeps each ledger twice a second for trades that
+were unfunded, not due or refused, oldest first.
+
+**After a loss** a completed leg marks its trade as matched and its slices as paid. If the trade itself is lost, a used ID keeps the slices, and a repeated post starts after them.
+Posts and cancellations wait for the completion, which a cancellation would otherwise contradict.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Why not |
+|---|---|
+| Two flagged obligations, one on each ledger | Each payment path needs a check, present and future. The copy to the second ledger and a cancellation of both are two more distributed protocols. |
+| Submitting without reading funds | It saves one read, but an unfunded party would put the other's cash in escrow at every sweep. |
+| Found cycles through several currencies | They clear one more point of a day's value, and save no cash. |
+
+## Cost
+
+The ledger of the second side does not know the trade. So it can be retired while the trade is open, which then needs a cancellation, and automatic moves do not fund trades.
