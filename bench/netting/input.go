@@ -21,6 +21,8 @@ type day struct {
 	names        compact.StringSet
 	postings     []posting
 	backlogCount int
+	// isReleased makes the other postings debts that have fallen due.
+	isReleased bool
 	// balances is indexed like graph.Problem.Cash.
 	balances []int64
 }

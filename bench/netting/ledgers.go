@@ -32,6 +32,8 @@ type modelLedger struct {
 	encoder  journal.Encoder
 	// hasIssuer is true once the issuer has the account after the last participant's.
 	hasIssuer bool
+	// postAction is that of the record of a posting.
+	postAction pb.ObligationAction
 }
 
 func getPairKey(debtor, creditor int32) uint64 {
@@ -67,7 +69,7 @@ func (l *modelLedger) postObligation(added posting) {
 	l.encoder.AddObligation(&journal.ObligationChange{
 		Debtor: uint32(added.debtor), Creditor: uint32(added.creditor),
 		Obligation: journal.Obligation{Amount: added.amount, PostedAmount: added.amount},
-		Action:     pb.ObligationAction_OBLIGATION_ACTION_POSTED, NettableChange: l.addObligation(added),
+		Action:     l.postAction, NettableChange: l.addObligation(added),
 	})
 }
 
@@ -111,6 +113,9 @@ func (l *modelLedger) claimLeg(leg *journal.Leg) {
 
 // loadOpenState sets the state from the accounts and the backlog of loaded, and returns its journal batch.
 func (l *modelLedger) loadOpenState(loaded *day, ledger graph.Ledger, ledgerCount int) []byte {
+	if !loaded.isReleased {
+		l.postAction = pb.ObligationAction_OBLIGATION_ACTION_POSTED
+	}
 	l.encoder.BeginBatch(journal.Header{})
 	for number := range loaded.names.GetCount() {
 		l.balances = append(l.balances, loaded.balances[number*ledgerCount+int(ledger)])

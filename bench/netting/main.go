@@ -18,11 +18,11 @@ import (
 )
 
 type options struct {
-	file, profileFile                string
-	parameters                       workload.Parameters
-	settings                         config.Settings
-	workerCount, quoteCount          int
-	isBacklog, hasBaseline, hasBound bool
+	file, profileFile                            string
+	parameters                                   workload.Parameters
+	settings                                     config.Settings
+	workerCount, quoteCount                      int
+	isBacklog, isReleased, hasBaseline, hasBound bool
 }
 
 func main() {
@@ -57,6 +57,7 @@ func parseFlags(shape workload.Shape) *options {
 	flags.IntVar(&p.BacklogCount, "backlog", p.BacklogCount, "acyclic debts that precede the day")
 	flags.BoolVar(&p.MixBacklog, "mix-backlog", p.MixBacklog, "put the backlog between the day's participants")
 	flags.BoolVar(&parsed.isBacklog, "as-backlog", false, "load all debts at the start, as a restarted finder does")
+	flags.BoolVar(&parsed.isReleased, "as-release", false, "deliver the debts as those of a value date that has come")
 	flags.BoolVar(&parsed.hasBaseline, "baseline", false, "also net the shortest cycle after each posting")
 	flags.BoolVar(&parsed.hasBound, "bound", false, "also compute the upper bound that respects the balances")
 	flags.DurationVar(&s.NettingWindow, "window", s.NettingWindow, "netting_window")
@@ -78,6 +79,7 @@ func run(parsed *options) error {
 	if parsed.isBacklog {
 		loaded.backlogCount = len(loaded.postings)
 	}
+	loaded.isReleased = parsed.isReleased
 	finderConfig := parsed.settings.BuildFinderConfig(incarnation)
 	finderConfig.WorkerCount = parsed.workerCount
 	stopProfile, err := startProfile(parsed.profileFile)

@@ -1,6 +1,8 @@
 package finder
 
 import (
+	"math"
+
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -13,6 +15,9 @@ const (
 	// maxPlanWaitMS is the time for which a small plan has the graph to itself.
 	// Searching pair by pair spoils the plan a little, but new debts must not wait for it.
 	maxPlanWaitMS = 500
+	// maxSolverWaitMS is the time for which deferred searches wait for a plan's first cycles. A million debts on long
+	// cycles, such as a restarted finder may load, take the solver half a minute.
+	maxSolverWaitMS = 2_000
 	// maxReceiptWaitMS bounds the wait of a plan's round for the round before it.
 	maxReceiptWaitMS = 3_000
 	// maxBacklogAgeMS is how long a standby keeps a backlog for planning. By then the active finder has netted it.
@@ -38,6 +43,8 @@ type batchState struct {
 	isTaken bool
 	// exclusiveUntilMS ends the time for which a plan has the graph to itself.
 	exclusiveUntilMS int64
+	// From solverLateAtMS until it has a result, the job holds no deferred search back.
+	solverLateAtMS int64
 	// unchecked holds the searches that wait for the deferred queue: a job's result.
 	unchecked []queuedSearch
 	// cycles is the rest of the plan.
@@ -59,6 +66,11 @@ func (b *batchState) hasPlan() bool {
 	return b.job != nil && b.job.sweep == nil && !b.job.isCover || len(b.cycles) > 0
 }
 
+// holdsDeferredSearches is hasPlan, unless the plan's solver is late.
+func (b *batchState) holdsDeferredSearches(nowMS int64) bool {
+	return b.hasPlan() && nowMS < b.solverLateAtMS
+}
+
 // TakeJob returns a job that the driver must run, or nil. Call it after each Plan.
 func (f *Finder) TakeJob() *Job {
 	if f.batch.job == nil || f.batch.isTaken {
@@ -72,6 +84,7 @@ func (f *Finder) TakeJob() *Job {
 func (f *Finder) ApplyJobResult(result JobResult) {
 	batch := &f.batch
 	batch.cycles = append(batch.cycles, result.cycles...)
+	batch.solverLateAtMS = math.MaxInt64
 	if !result.isLast {
 		return
 	}
@@ -132,7 +145,7 @@ func (f *Finder) startJobIfDue() {
 		batch.job = f.chooseSweep()
 		return
 	}
-	batch.exclusiveUntilMS = f.nowMS
+	batch.exclusiveUntilMS, batch.solverLateAtMS = f.nowMS, f.nowMS+maxSolverWaitMS
 	if batch.backlogCount < minSlowBurstCount {
 		batch.exclusiveUntilMS += maxPlanWaitMS
 	}

@@ -39,4 +39,17 @@ type congestionState struct {
 	observedClaimCount uint64
 }
 
+// countSettledSince returns the number of cycles that have settled from timeMS on, as far as the samples reach.
+func (s *congestionState) countSettledSince(timeMS int64) int {
+	last := s.samples.GetLength() - 1
+	if last < 0 {
+		return 0
+	}
+	first := last
+	for first > 0 && s.samples.Get(first).timeMS > timeMS {
+		first--
+	}
+	return int(s.samples.Get(last).settledCount - s.samples.Get(first).settledCount)
+}
+
 func (f *Finder) getInFlightLimit() int { return f.config.MaxInFlight - f.congestion.withheldCount }

@@ -10,7 +10,7 @@ import (
 // is what new cycles may take. It is negative if a cycle in flight has become stale, or while
 // it is withheld as rejections.go describes.
 //
-// A debt with a positive amount is in the graph, unless it waits for the netting window.
+// A debt with a positive amount is in the graph, unless it waits for the netting window or in a release.
 type debt struct {
 	pairgraph.Pair
 	ledger graph.Ledger

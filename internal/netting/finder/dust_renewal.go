@@ -28,7 +28,7 @@ func (f *Finder) renewDustAccounts() {
 		state.busyAtMS = f.nowMS
 	}
 	isBusy := f.nowMS < state.busyAtMS+dustRenewalIntervalMS
-	if !f.isActive || f.nowMS < state.renewedAtMS+dustRenewalIntervalMS || isBusy && f.window.postings.GetCount() == 0 {
+	if !f.isActive || f.nowMS < state.renewedAtMS+dustRenewalIntervalMS || isBusy && !f.hasWaitingDebts() {
 		return
 	}
 	state.renewedAtMS = f.nowMS

@@ -81,10 +81,10 @@ func (s *dustPassState) forgetRoute(route *Route) {
 // continueDustPass runs the next searches of the pass, or of a new one.
 func (f *Finder) continueDustPass() {
 	state := &f.dustPass
-	if !f.isActive || state.getPendingCount() == 0 || f.nowMS < state.nextStepAtMS && f.window.postings.GetCount() > 0 {
+	if !f.isActive || state.getPendingCount() == 0 || f.nowMS < state.nextStepAtMS && f.hasWaitingDebts() {
 		return
 	}
-	state.scheduleExhaustivePass(f.nowMS, f.window.postings.GetCount() > 0)
+	state.scheduleExhaustivePass(f.nowMS, f.hasWaitingDebts())
 	if len(state.queue) == 0 && !state.isStale {
 		state.queue, state.truncated, state.isExhaustive = state.truncated, nil, true
 	} else if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {

@@ -21,6 +21,9 @@ func (f *Finder) AreSweepsEnabled() bool { return f.sweeps.isEnabled }
 // GetPairCount returns the number of pairs in the graph.
 func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }
 
+// PaceEveryRelease treats a release of any size as a large one.
+func (f *Finder) PaceEveryRelease() { f.releases.isForced = true }
+
 // GetHeldObligationCount returns the number of obligations of which the finder has a record.
 func (f *Finder) GetHeldObligationCount() int { return f.held.records.GetCount() }
 

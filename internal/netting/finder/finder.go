@@ -8,7 +8,7 @@
 // creditor and ledger, called a debt, and nothing for an obligation.
 //
 // Invariant: every fundable cycle contains a debt that waits for the netting
-// window, or a pair or an account that is queued for a search, unless a job or a
+// window or in a release, or a pair or an account that is queued for a search, unless a job or a
 // dust pass is due or running. Once there are none of those, no fundable cycle is left.
 package finder
 
@@ -99,6 +99,7 @@ type Finder struct {
 	probes      ledgerProbes
 	takeover    takeoverState
 	window      windowState
+	releases    releaseState
 	linkTasks   [linkTaskCount]linkTask
 	schedule    schedule
 	batch       batchState
@@ -163,7 +164,7 @@ func (f *Finder) SetLedgerReachable(ledgerID uint32, isReachable bool) {
 
 // GetStatus describes the view and the work that is left.
 func (f *Finder) GetStatus() *pb.FinderStatus {
-	pendingCount := f.window.postings.GetCount() + f.schedule.getLength() + len(f.batch.cycles) +
+	pendingCount := f.window.postings.GetCount() + f.releases.queue.GetLength() + f.schedule.getLength() + len(f.batch.cycles) +
 		len(f.sweeps.changes) + len(f.sweeps.items) + len(f.cycles.lockedNumbers)
 	if f.isActive {
 		pendingCount += f.dustPass.getPendingCount()

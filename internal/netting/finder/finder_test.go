@@ -361,3 +361,29 @@ func TestRestartedFinderLoadsEveryPage(t *testing.T) {
 			len(answer.DebtGraphPages), f.finder.GetPairCount(), pairCount)
 	}
 }
+
+func TestSlowPlanOfARestartedFinderDelaysNoFundedCycleForLong(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newConfig())
+	f.postObligation(1, "a", "b", 10)
+	f.postFunded(2, "b", "a", 10)
+	f.replaceFinder()
+	for index := range f.ledgers {
+		f.loadOpenState(uint32(index + 1))
+	}
+	f.finder.SetActive(true)
+	f.finder.Plan(f.nowMS)
+	// The job never ends.
+	if f.finder.TakeJob() == nil {
+		t.Fatal("the loaded debts have no job")
+	}
+	f.finder.Plan(f.nowMS + 1000)
+	f.nowMS += 1000
+	f.depositFunds(1, "a", 10)
+	for range 2000 / stepMS {
+		f.runStep()
+	}
+	if len(f.queued) != 1 {
+		t.Errorf("%d cycles have started, expected 1", len(f.queued))
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // fullView is the debts of one currency that are free on their ledgers. Beside the graph, those are the
-// debts that wait for the netting window, and those of planned legs that no ledger has granted yet.
+// debts that wait for the netting window or in a release, and those of planned legs that no ledger has granted yet.
 // It keeps its memory from one explanation to the next.
 type fullView struct {
 	finder  *Finder
@@ -49,6 +49,9 @@ func (f *Finder) loadFullView(ledgers graph.LedgerSet) *fullView {
 		if waiting := f.window.postings.Get(index); waiting.Debtor != waiting.Creditor {
 			view.addExtraDebt(waiting.debt)
 		}
+	}
+	for released := range f.releases.queue.ListElements() {
+		view.addExtraDebt(released.debt)
 	}
 	view.plannedStart = len(view.extraDebts)
 	for position := range f.cycles.records.GetLength() {

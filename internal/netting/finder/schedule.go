@@ -63,14 +63,19 @@ func (f *Finder) HasWork() bool {
 		share = shareImport
 	}
 	return f.hasCapacity(share) && f.canSearchLimited() || f.canSearchDeferred() || f.canContinueSweep() ||
-		f.hasCapacity(shareBackground) && f.canFollowPlan()
+		f.hasCapacity(shareBackground) && f.canFollowPlan() || f.getReleaseStepCount() >= minReleaseStepCount
 }
 
 // IsWaitingForTime reports whether Plan may have something to do later, even if no input arrives.
 func (f *Finder) IsWaitingForTime() bool {
-	return f.window.postings.GetCount() > 0 || f.cycles.refusals.GetLength() > 0 ||
+	return f.hasWaitingDebts() || f.cycles.refusals.GetLength() > 0 ||
 		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || f.sweeps.hasWork() || len(f.batch.cycles) > 0 ||
 			f.dustPass.getPendingCount() > 0)
+}
+
+// hasWaitingDebts reports whether the netting window has a posting, or a release has not ended.
+func (f *Finder) hasWaitingDebts() bool {
+	return f.window.postings.GetCount() > 0 || f.releases.receivedCount > 0
 }
 
 // SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
@@ -85,7 +90,7 @@ func (f *Finder) SetTime(nowMS int64) {
 func (f *Finder) Plan(nowMS int64) []Cycle {
 	schedule := &f.schedule
 	f.SetTime(nowMS)
-	f.dustPass.isStale = f.dustPass.isStale || f.cycles.inFlightCount > 0 || f.window.postings.GetCount() > 0
+	f.dustPass.isStale = f.dustPass.isStale || f.cycles.inFlightCount > 0 || f.hasWaitingDebts()
 	f.expireRefusals()
 	f.expireCycles()
 	f.renewDustAccounts()
@@ -101,6 +106,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.followLockedCycles()
 	f.netMatchingCycles()
 	f.closeWindow()
+	f.continueRelease()
 	schedule.isImporting = f.nowMS < f.window.importEndMS &&
 		schedule.busy.GetLength()+f.window.postings.GetCount() >= minImportCount
 	f.startJobIfDue()
@@ -131,7 +137,8 @@ func (f *Finder) getLimitedTaskCount() int {
 }
 
 func (f *Finder) canSearchDeferred() bool {
-	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() && f.hasCapacity(f.getDeferredShare())
+	return f.schedule.deferred.GetLength() > 0 && !f.batch.holdsDeferredSearches(f.nowMS) &&
+		f.hasCapacity(f.getDeferredShare())
 }
 
 func (f *Finder) getDeferredShare() capacityShare {

@@ -72,7 +72,7 @@ type windowState struct {
 	dueDebts   []dueDebt
 }
 
-// addPostings starts the wait of the debts that inputs increase. It changes only the window.
+// addPostings starts the wait of the debts that inputs increase. It changes only the window and the release.
 func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
 	postings := make([]*event, 0, prefetchCount)
 	for _, input := range inputs {
@@ -83,7 +83,11 @@ func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
 		for batch := range slices.Chunk(input.events, prefetchCount) {
 			f.window.reserveAmounts(len(batch))
 			for index := range batch {
-				if e := &batch[index]; e.kind == kindDebt && e.debtChange > 0 && e.Debtor != compact.None {
+				switch e := &batch[index]; {
+				case e.kind != kindDebt || e.debtChange <= 0 || e.Debtor == compact.None:
+				case e.isReleased:
+					f.releases.addDebt(debt{e.Pair, input.ledger}, e.debtChange, f.nowMS)
+				default:
 					bucket, _ := f.window.recent.findBucket(e.debtChange)
 					compact.Prefetch(prefetcher, bucket)
 					postings = append(postings, e)

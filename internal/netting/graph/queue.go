@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -68,6 +69,19 @@ func (q *SizeQueue[T]) PopBatch(count int) []T {
 		elements[index] = q.PopLargest()
 	}
 	return elements
+}
+
+// ListElements yields every element, in no fixed order.
+func (q *SizeQueue[T]) ListElements() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for level := range q.levels {
+			for position := range q.levels[level].GetLength() {
+				if !yield(q.levels[level].Get(position).element) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // DeleteFunc removes the elements for which isDeleted returns true, and keeps the order of the others.
