@@ -136,7 +136,7 @@ func (f *Finder) startJobIfDue() {
 		}
 		batch.wasIncomplete, batch.unchecked = f.usableLedgers.GetCount() < len(f.ledgers), nil
 	case batch.backlogCount > 0 ||
-		batch.needsCover && f.schedule.getLimitedCount() < reservedTaskCount && f.takeover.lagMS == 0:
+		batch.needsCover && f.schedule.getLimitedCount() < reservedTaskCount && !f.isTakingOver():
 		job.isCover, job.participantCount, job.pairs = true, f.graph.GetParticipantCount(), f.graph.CopyPairs()
 		batch.wasIncomplete = batch.wasIncomplete || f.loadedLedgers.GetCount() < len(f.ledgers)
 		batch.unchecked = nil

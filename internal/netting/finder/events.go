@@ -2,6 +2,7 @@ package finder
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -17,18 +18,33 @@ func (f *Finder) Apply(input *Input) {
 	f.ApplyAll([]*Input{input})
 }
 
-// ApplyAll is Apply for each of inputs. It follows cycles and participants in their order, and
-// then changes the figures of each ledger, and the netting window, concurrently.
+// ApplyAll is Apply for each of inputs. It follows cycles and participants in their order, and then changes the
+// figures of each ledger concurrently. The netting window, which neither reads, is filled beside both.
 func (f *Finder) ApplyAll(inputs []*Input) {
 	eventCount := 0
 	for _, input := range inputs {
-		f.applyInput(input)
 		eventCount += len(input.events)
 	}
 	f.dustPass.isStale = f.dustPass.isStale || eventCount > 0
+	var filling sync.WaitGroup
+	if len(f.selectWorkers(2, eventCount*eventScanCount)) > 1 {
+		filling.Go(func() { f.addPostings(inputs) })
+	} else {
+		f.addPostings(inputs)
+	}
+	defer func() {
+		filling.Wait()
+		for _, input := range inputs {
+			inputPool.Put(input)
+		}
+	}()
+	for _, input := range inputs {
+		f.applyInput(input)
+	}
 	f.runTasks(1+len(f.pending), eventCount*eventScanCount, func(w *worker, index int) {
 		if index == 0 {
-			f.addPostings(&w.prefetcher, inputs)
+			// No change of figures reads the graph, so this part of the last step costs no time of its own.
+			f.graph.RemoveEmptyPairs()
 		} else {
 			f.changeLedgerFigures(&w.prefetcher, &f.pending[index-1])
 		}
@@ -42,7 +58,6 @@ func (f *Finder) ApplyAll(inputs []*Input) {
 			f.loadedLedgers |= input.ledger.AsSet()
 			f.finishLoading(input.ledger)
 		}
-		inputPool.Put(input)
 	}
 }
 

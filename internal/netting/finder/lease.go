@@ -46,6 +46,13 @@ func (l *Lease) BuildRequest() *pb.FinderLeaseRequest {
 	return request
 }
 
+// BuildRelease returns a request that ends the lease of holder, whose process has exited. It has no effect if another
+// finder holds the lease. The next request, which must follow it, acquires the lease.
+func (l *Lease) BuildRelease(holder string) *pb.FinderLeaseRequest {
+	l.isRequested = true
+	return &pb.FinderLeaseRequest{Holder: holder}
+}
+
 // IsRequested reports whether the next request acquires or renews the lease.
 func (l *Lease) IsRequested() bool { return l.isRequested }
 

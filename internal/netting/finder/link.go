@@ -99,6 +99,8 @@ func (w *worker) prefetchArcs(debts []dueDebt) {
 	w.pairs = w.pairs[:0]
 	for _, due := range debts {
 		w.finder.debts.prefetchAmount(&w.prefetcher, due.debt)
+		compact.Prefetch(&w.prefetcher, &w.finder.participants.queued[due.Debtor])
+		compact.Prefetch(&w.prefetcher, &w.finder.participants.queued[due.Creditor])
 		w.pairs = append(w.pairs, due.Pair)
 	}
 	w.finder.graph.PrefetchPairs(&w.prefetcher, w.pairs)

@@ -85,9 +85,14 @@ func (f *Finder) listChoices(path *pairgraph.Path, ledgers graph.LedgerSet) (cho
 	return choices, true
 }
 
+// omitSparedLedger returns ledgers without the spared one, unless there is no other.
+func (f *Finder) omitSparedLedger(ledgers graph.LedgerSet) graph.LedgerSet {
+	return cmp.Or(ledgers&^f.sparedLedgers, ledgers)
+}
+
 // chooseLedger returns the first of ledgers, but the spared one only if there is no other.
 func (f *Finder) chooseLedger(ledgers graph.LedgerSet) graph.Ledger {
-	return cmp.Or(ledgers&^f.sparedLedgers, ledgers).GetFirst()
+	return f.omitSparedLedger(ledgers).GetFirst()
 }
 
 // chooseFirstLedgers applies chooseLedger to each hop. That keeps neighboring hops on one ledger,
@@ -98,6 +103,35 @@ func (f *Finder) chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices
 		route.Ledgers[hopIndex] = f.chooseLedger(choices[hopIndex])
 	}
 	return route
+}
+
+// widenRoute moves each hop that limits route to the largest of its choices. A path then needs fewer cycles, which
+// saves 2% of the legs at high rates. See journal/decisions/planning-goroutine.md.
+func (f *Finder) widenRoute(route *Route, choices ledgerChoices) {
+	// No choice of ledgers carries more than a hop that has only one.
+	limit := int64(math.MaxInt64)
+	var flexibleHops hopSet
+	for hopIndex := range int(route.HopCount) {
+		if choices[hopIndex] = f.omitSparedLedger(choices[hopIndex]); choices[hopIndex].GetCount() > 1 {
+			flexibleHops |= getHop(hopIndex)
+		}
+	}
+	for hopIndex := 0; flexibleHops != 0 && hopIndex < int(route.HopCount); hopIndex++ {
+		if flexibleHops&getHop(hopIndex) == 0 {
+			limit = min(limit, f.getDebtAmount(route.getDebt(hopIndex)))
+		}
+	}
+	for hopIndex := range flexibleHops.listHops() {
+		hop := route.getDebt(hopIndex)
+		largest := f.getDebtAmount(hop)
+		for rest := choices[hopIndex]; rest != 0 && largest < limit; rest &^= hop.ledger.AsSet() {
+			hop.ledger = rest.GetFirst()
+			if amount := f.getDebtAmount(hop); amount > largest {
+				largest, route.Ledgers[hopIndex] = amount, hop.ledger
+			}
+		}
+		limit = min(limit, largest)
+	}
 }
 
 // chooseWidestLedgers returns the route along path that carries the most, which may be 0.

@@ -90,6 +90,7 @@ func (f *Finder) SetTime(nowMS int64) {
 func (f *Finder) Plan(nowMS int64) []Cycle {
 	schedule := &f.schedule
 	f.SetTime(nowMS)
+	f.graph.RemoveEmptyPairs()
 	f.dustPass.isStale = f.dustPass.isStale || f.cycles.inFlightCount > 0 || f.hasWaitingDebts()
 	f.expireRefusals()
 	f.expireCycles()
@@ -119,7 +120,6 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.followPlan(shareBackground, stepCycleCount)
 	f.continueDustPass()
 	f.selectLedgerProbes()
-	f.graph.RemoveEmptyPairs()
 	f.pruneQueues()
 	started := slices.Clone(f.cycles.started)
 	f.cycles.started = f.cycles.started[:0]

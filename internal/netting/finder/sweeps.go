@@ -11,6 +11,9 @@ import (
 const (
 	// sweepIntervalMS is the least time from one sweep's snapshot to the next.
 	sweepIntervalMS = 200
+	// From sweepPostingCount postings in each interval, which is 240,000 a second, the interval grows with their rate up to
+	// busySweepIntervalMS. Cycles of two hops then clear more of the debts. See journal/decisions/planning-goroutine.md.
+	sweepPostingCount, busySweepIntervalMS = 48_000, 300
 	// A sweep's work grows with the graph. Once it exceeds both sweepScansPerMS, which is half a core, and
 	// sweepScansPerChange, the next waits until it does not, or for maxSweepIntervalMS. See journal/measurements/sweep-cost.md.
 	sweepScansPerMS, sweepScansPerChange = 135_000, 24_000
@@ -21,8 +24,10 @@ const (
 	sampleCount, minSampledCount = 4, 64
 	// A sweep is expected to cost firstCostRatio times its preparation, until one has run.
 	firstCostRatio = 2
-	// A sweep gets one worker for every sweepStepCount times the work that pays for waking one, which is about 30 ms.
-	sweepStepCount = 40
+	// A sweep gets one worker for every sweepStepCount times the work that pays for waking one, which is about 8 ms.
+	sweepStepCount = 10
+	// Copying the graph is 1/snapshotShareDivisor of the preparation.
+	snapshotShareDivisor = 5
 	// An arc of a pass costs as much as passScanCost arcs of a search, which reads no ledgers.
 	passScanCost = 3
 	// A step gets its work once more for every stepMS since the last one, up to maxStepFactor times.
@@ -39,9 +44,9 @@ type sweepState struct {
 	changes   []sweep.Change
 	// isRequired is true if one of changes is too long to search alone.
 	isRequired bool
-	// nextAtMS is the start of the next interval, and deferredCount the number of searches deferred in this one.
-	nextAtMS      int64
-	deferredCount int
+	// This interval lasts from startedAtMS to nextAtMS, and deferredCount searches have been deferred in it.
+	startedAtMS, nextAtMS int64
+	deferredCount         int
 	// meanHubScanCount is a moving average of what one of them scans at hubs or enumerates, which a sweep saves.
 	meanHubScanCount int
 
@@ -104,6 +109,15 @@ func (f *Finder) getScanLimit() int {
 	return firstScanLimit
 }
 
+// getSweepIntervalMS is not lengthened during a takeover, whose postings are late already.
+func (f *Finder) getSweepIntervalMS() int64 {
+	if f.isTakingOver() {
+		return sweepIntervalMS
+	}
+	postingCount := int64(f.window.arrivals.getRecentCount()) * sweepIntervalMS / arrivalPeriodMS
+	return min(max(sweepIntervalMS*postingCount/sweepPostingCount, sweepIntervalMS), busySweepIntervalMS)
+}
+
 // chooseSweep decides, once in each interval, whether the deferred searches become a sweep. It returns its job, or nil.
 func (f *Finder) chooseSweep() *Job {
 	state, schedule := &f.sweeps, &f.schedule
@@ -111,15 +125,15 @@ func (f *Finder) chooseSweep() *Job {
 		return nil
 	}
 	searchCount := max(state.deferredCount, schedule.deferred.GetLength()) + len(state.changes)
-	if state.isEnabled && state.isOverBudget(f.nowMS-state.nextAtMS+sweepIntervalMS, searchCount) {
+	if state.isEnabled && state.isOverBudget(f.nowMS-state.startedAtMS, searchCount) {
 		state.wasPostponed = true
 		return nil
 	}
 	state.current.IsCoarse, state.wasPostponed = state.wasPostponed, false
-	state.nextAtMS, state.deferredCount = f.nowMS+sweepIntervalMS, 0
+	state.startedAtMS, state.nextAtMS, state.deferredCount = f.nowMS, f.nowMS+f.getSweepIntervalMS(), 0
 	preparationScanCount := sweep.EstimatePreparation(f.graph.GetPairCount(), f.graph.GetParticipantCount())
 	state.isEnabled = state.isCheaperThanSearches(searchCount, preparationScanCount) || state.isForced ||
-		f.takeover.needsSweeps()
+		f.takeover.isAtHubs && f.isTakingOver()
 	if !state.isEnabled && !state.isRequired || searchCount == 0 {
 		state.costRatio += (firstCostRatio - state.costRatio) / costDecayCount
 		f.deferChanges(len(state.changes))
@@ -135,7 +149,11 @@ func (f *Finder) chooseSweep() *Job {
 		f.deferChanges(sampleCount)
 	}
 	state.changes, state.current.Changes, state.isRequired = state.current.Changes[:0], state.changes, false
-	f.graph.TakeSnapshot(&state.current.Snapshot, f.usableLedgers)
+	snapshot := &state.current.Snapshot
+	f.graph.StartSnapshot(snapshot)
+	f.runTasks(pairgraph.SnapshotPartCount, preparationScanCount/snapshotShareDivisor, func(w *worker, index int) {
+		f.graph.CopySnapshotPart(snapshot, index, f.usableLedgers, &w.prefetcher)
+	})
 	state.isRunning, state.preparationScanCount, state.scanCount = true, preparationScanCount, preparationScanCount
 	f.noteIncompleteSweep()
 	return &Job{sweep: &state.current, setOff: f.config.SetOff, hubDegree: state.hubDegree}

@@ -14,6 +14,10 @@ const (
 	maxLagMS = int64(LeaseDuration / time.Millisecond)
 	// The lag shrinks by 1 ms in every lagRecoveryMS.
 	lagRecoveryMS = 2
+	// exitLagMS allows for the time from a holder's last step to the end of its connections.
+	exitLagMS = 50
+	// A takeover with a lag lasts recoveryMS. Sweeps stay enabled meanwhile, and no cover takes their job.
+	recoveryMS = maxLagMS * lagRecoveryMS
 	// Fewer than minPacedCount postings start at once.
 	minPacedCount = 5_000
 	// A takeover starts with sweeps if over 1/hubShareDivisor of the standby's searches are at hubs.
@@ -24,9 +28,16 @@ type takeoverState struct {
 	lagMS int64
 	// The lag is up to date until updatedAtMS.
 	updatedAtMS int64
-	// isAtHubs enables sweeps until the lag is gone. By then their own estimates have samples.
-	isAtHubs bool
-	exposure inheritedExposure
+	// isAtHubs enables sweeps until recoveredAtMS. By then their own estimates have samples.
+	isAtHubs      bool
+	recoveredAtMS int64
+	exposure      inheritedExposure
+}
+
+// ShortenTakeover tells a finder that has just become active that its predecessor has exited sinceExit ago. Only the
+// postings of that time need the lag.
+func (f *Finder) ShortenTakeover(sinceExit time.Duration) {
+	f.takeover.lagMS, f.takeover.updatedAtMS = min(f.takeover.lagMS, exitLagMS+sinceExit.Milliseconds()), f.nowMS
 }
 
 // updateLag lets the lag grow in a standby, and shrink in an active finder.
@@ -54,11 +65,14 @@ func (f *Finder) enableSweepsAtTakeover() {
 			hubCount++
 		}
 	}
+	f.takeover.recoveredAtMS = f.nowMS + recoveryMS
 	f.takeover.isAtHubs = hubShareDivisor*hubCount > searches.GetLength()
 	f.sweeps.isEnabled = f.takeover.isAtHubs
 }
 
-func (t *takeoverState) needsSweeps() bool { return t.isAtHubs && t.lagMS > 0 }
+func (f *Finder) isTakingOver() bool {
+	return f.takeover.lagMS > 0 || f.nowMS < f.takeover.recoveredAtMS
+}
 
 // estimateWaitingCount returns the number of postings that would wait for the netting window without the lag.
 func (f *Finder) estimateWaitingCount() int {

@@ -74,3 +74,28 @@ func TestTakeoverStartsWithSweepsOnlyAtHubs(t *testing.T) {
 		f.expectCleared(0)
 	}
 }
+
+func TestTakeoverAfterAnExitDoesNotDelayLaterPostings(t *testing.T) {
+	t.Parallel()
+	config := newConfig()
+	config.NettingWindow = 300 * time.Millisecond
+	f := newFixture(t, config)
+	f.finder.SetActive(false)
+	const postingsPerStep, standbyStepCount = 1000, 20
+	for step := range standbyStepCount {
+		for index := step * postingsPerStep; index < (step+1)*postingsPerStep; index++ {
+			f.postObligation(1, fmt.Sprint("debtor", index), fmt.Sprint("creditor", index), int64(10+index))
+		}
+		f.runStep()
+	}
+	f.finder.SetActive(true)
+	f.finder.ShortenTakeover(0)
+	f.postObligation(1, "a", "b", 1)
+	f.postObligation(1, "b", "a", 2)
+	for range config.NettingWindow.Milliseconds()/stepMS + 1 {
+		f.runStep()
+	}
+	if len(f.queued) != 1 {
+		t.Errorf("%d cycles have started after the netting window, expected 1", len(f.queued))
+	}
+}

@@ -68,13 +68,14 @@ type windowState struct {
 	separatedAtMS, importEndMS int64
 
 	// Scratch memory.
+	prefetcher compact.Prefetcher
 	dueIndexes []int32
 	dueDebts   []dueDebt
 }
 
 // addPostings starts the wait of the debts that inputs increase. It changes only the window and the release.
-func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
-	postings := make([]*event, 0, prefetchCount)
+func (f *Finder) addPostings(inputs []*Input) {
+	prefetcher, postings := &f.window.prefetcher, make([]*event, 0, prefetchCount)
 	for _, input := range inputs {
 		originMS := f.nowMS
 		if !input.isHint {

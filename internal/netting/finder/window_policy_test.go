@@ -111,3 +111,25 @@ func TestBurstAfterUnequalTrafficIsPlannedAsOneBatch(t *testing.T) {
 	}
 	f.expectCleared(copyCount * 300)
 }
+
+func TestHighRateRoutesALongCycleOverTheLargestDebt(t *testing.T) {
+	t.Parallel()
+	config := newConfig()
+	config.NettingWindow = 300 * time.Millisecond
+	f := newFixture(t, config)
+	f.postFunded(2, "b", "c", 10)
+	f.postFunded(3, "b", "c", 500)
+	f.postFunded(2, "c", "a", 400)
+	f.runUntilIdle()
+	f.postFunded(2, "a", "b", 100)
+	f.runStep()
+	f.runStep()
+	// These wait on ledger 1 while the debt of a leaves the window.
+	for index := range 11_000 {
+		f.postObligation(1, fmt.Sprint("debtor", index), fmt.Sprint("creditor", index), int64(1000+index))
+	}
+	f.expectCleared(3 * 100)
+	if len(f.settled) != 1 {
+		t.Errorf("%d cycles settled, expected 1", len(f.settled))
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/netting/sweep"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 const (
@@ -28,8 +29,9 @@ const (
 	spinAttemptCount = 20_000
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
-	// eventScanCount is the cost of applying one event, and postingScanCount that of linking one posting.
-	eventScanCount, postingScanCount = 40, 150
+	// eventScanCount is the weight of applying one event, and postingScanCount that of linking one posting. They are
+	// about twice their costs, because the planning goroutine has nothing else to do meanwhile.
+	eventScanCount, postingScanCount = 100, 600
 )
 
 // task is a search of one step.
@@ -260,6 +262,9 @@ func (f *Finder) lockCommits() {
 
 // startWidestCycle starts a cycle on route or, if cash limits that, on the best of choices. It reports whether it has.
 func (f *Finder) startWidestCycle(route *Route, choices *ledgerChoices) bool {
+	if f.sparedLedgers != 0 && route.HopCount > swap.MinHops {
+		f.widenRoute(route, *choices)
+	}
 	debtLimit, cashLimit := f.getRouteLimits(route)
 	if cashLimit < debtLimit {
 		*route = f.chooseWidestLedgers(&route.Path, choices)

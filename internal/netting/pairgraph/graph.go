@@ -96,6 +96,8 @@ type Graph struct {
 	arcs   [2]adjacency
 	// constraints holds Unfunded and Blocked for each participant.
 	constraints [][2]uint64
+	// blockedCount counts the participants with a blocked ledger.
+	blockedCount int
 	// usedLedgers holds every ledger that an arc has had.
 	usedLedgers graph.LedgerSet
 	// emptied holds the pairs of each partition that wait for RemoveEmptyPairs, which joins them in removed.
@@ -143,6 +145,11 @@ func (g *Graph) getTraits(direction Direction, participant int32) uint64 {
 
 // SetConstraints replaces the constraints of participant.
 func (g *Graph) SetConstraints(participant int32, constraints Constraints) {
+	if wasBlocked := g.GetConstraints(participant).Blocked != 0; wasBlocked && constraints.Blocked == 0 {
+		g.blockedCount--
+	} else if !wasBlocked && constraints.Blocked != 0 {
+		g.blockedCount++
+	}
 	atomic.StoreUint64(&g.constraints[participant][0], uint64(constraints.Unfunded))
 	atomic.StoreUint64(&g.constraints[participant][1], uint64(constraints.Blocked))
 	if isConstrained := constraints != (Constraints{}); isConstrained != g.IsConstrained(participant) {

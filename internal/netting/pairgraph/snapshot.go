@@ -2,19 +2,28 @@ package pairgraph
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
+// SnapshotPartCount ranges of debtors can be copied concurrently.
+const SnapshotPartCount = 16
+
 // Snapshot is a copy of the usable arcs between participants that both owe and are owed.
 type Snapshot struct {
 	// Constraints has one element for each participant.
 	Constraints []Constraints
-	// Creditors and Ledgers hold the arcs of one debtor after another.
-	Creditors []int32
-	Ledgers   []graph.LedgerSet
+	parts       [SnapshotPartCount]snapshotPart
+}
+
+type snapshotPart struct {
+	// creditors and ledgers hold the arcs of one debtor after another.
+	creditors []int32
+	ledgers   []graph.LedgerSet
 	debtors   []snapshotDebtor
+	_         compact.CacheLinePad
 }
 
 type snapshotDebtor struct{ participant, arcEnd int32 }
@@ -28,12 +37,14 @@ type Arcs struct {
 // ListDebtors yields the debtors in ascending order.
 func (s *Snapshot) ListDebtors() iter.Seq2[int32, Arcs] {
 	return func(yield func(int32, Arcs) bool) {
-		var start int32
-		for _, debtor := range s.debtors {
-			if !yield(debtor.participant, Arcs{s.Creditors[start:debtor.arcEnd], s.Ledgers[start:debtor.arcEnd]}) {
-				return
+		for index := range s.parts {
+			part, start := &s.parts[index], int32(0)
+			for _, debtor := range part.debtors {
+				if !yield(debtor.participant, Arcs{part.creditors[start:debtor.arcEnd], part.ledgers[start:debtor.arcEnd]}) {
+					return
+				}
+				start = debtor.arcEnd
 			}
-			start = debtor.arcEnd
 		}
 	}
 }
@@ -41,40 +52,43 @@ func (s *Snapshot) ListDebtors() iter.Seq2[int32, Arcs] {
 // GetPairCount returns about the number of arcs.
 func (g *Graph) GetPairCount() int { return g.pairs.GetCount() }
 
-// TakeSnapshot overwrites target with the arcs on ledgers.
-func (g *Graph) TakeSnapshot(target *Snapshot, ledgers graph.LedgerSet) {
-	target.Constraints, target.debtors = target.Constraints[:0], target.debtors[:0]
-	target.Creditors, target.Ledgers = target.Creditors[:0], target.Ledgers[:0]
-	var anyBlocked uint64
-	for participant, record := range g.constraints {
-		anyBlocked |= record[1]
-		target.Constraints = append(target.Constraints,
-			Constraints{graph.LedgerSet(record[0]), graph.LedgerSet(record[1])})
+// StartSnapshot prepares target for CopySnapshotPart. The graph must not change until every part is copied.
+func (g *Graph) StartSnapshot(target *Snapshot) {
+	target.Constraints = slices.Grow(target.Constraints[:0], len(g.constraints))[:len(g.constraints)]
+}
+
+// CopySnapshotPart overwrites the part of target at partIndex with the arcs on ledgers.
+func (g *Graph) CopySnapshotPart(target *Snapshot, partIndex int, ledgers graph.LedgerSet, prefetcher *compact.Prefetcher) {
+	part, count := &target.parts[partIndex], len(g.constraints)
+	part.debtors, part.creditors, part.ledgers = part.debtors[:0], part.creditors[:0], part.ledgers[:0]
+	for participant := count * partIndex / SnapshotPartCount; participant < count*(partIndex+1)/SnapshotPartCount; participant++ {
+		record := &g.constraints[participant]
+		target.Constraints[participant] = Constraints{graph.LedgerSet(record[0]), graph.LedgerSet(record[1])}
 		if g.getTraits(Forward, int32(participant))&g.getTraits(Backward, int32(participant))&traitHasArcs != 0 {
-			target.debtors = append(target.debtors, snapshotDebtor{participant: int32(participant)})
+			part.debtors = append(part.debtors, snapshotDebtor{participant: int32(participant)})
 		}
 	}
 	arcs := &g.arcs[Forward]
-	for index := range target.debtors {
+	for index := range part.debtors {
 		if index%prefetchCount == 0 {
-			for _, next := range target.debtors[index:min(index+prefetchCount, len(target.debtors))] {
-				compact.Prefetch(&g.prefetcher, &arcs.lines[next.participant])
-				compact.PrefetchEnds(&g.prefetcher, arcs.getLedgers(next.participant))
+			for _, next := range part.debtors[index:min(index+prefetchCount, len(part.debtors))] {
+				compact.Prefetch(prefetcher, &arcs.lines[next.participant])
+				compact.PrefetchEnds(prefetcher, arcs.getLedgers(next.participant))
 			}
-			g.prefetcher.Flush()
+			prefetcher.Flush()
 		}
-		debtor := &target.debtors[index]
+		debtor := &part.debtors[index]
 		arcLedgers := arcs.getLedgers(debtor.participant)
 		usable := ledgers &^ target.Constraints[debtor.participant].Blocked
 		for position, creditor := range arcs.getNeighbors(debtor.participant) {
 			traits, copied := g.getTraits(Forward, creditor), usable&graph.LedgerSet(arcLedgers[position])
-			if anyBlocked != 0 {
-				copied &^= target.Constraints[creditor].Blocked
+			if g.blockedCount > 0 {
+				copied &^= graph.LedgerSet(g.constraints[creditor][1])
 			}
 			if traits&traitHasArcs != 0 && copied != 0 && creditor != debtor.participant {
-				target.Creditors, target.Ledgers = append(target.Creditors, creditor), append(target.Ledgers, copied)
+				part.creditors, part.ledgers = append(part.creditors, creditor), append(part.ledgers, copied)
 			}
 		}
-		debtor.arcEnd = int32(len(target.Creditors))
+		debtor.arcEnd = int32(len(part.creditors))
 	}
 }

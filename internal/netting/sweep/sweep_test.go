@@ -110,7 +110,10 @@ func (m *market) addChange() {
 
 func (m *market) runSweep(s *sweep.Sweep, worker *sweep.Worker, hubDegree int32) {
 	m.RemoveEmptyPairs()
-	m.TakeSnapshot(&s.Snapshot, allLedgers)
+	m.StartSnapshot(&s.Snapshot)
+	for index := range pairgraph.SnapshotPartCount {
+		m.CopySnapshotPart(&s.Snapshot, index, allLedgers, new(compact.Prefetcher))
+	}
 	s.Changes, m.changes = m.changes, nil
 	s.Prepare(m.setOff, hubDegree)
 	for _, pair := range s.MutualPairs {

@@ -19,6 +19,7 @@ func startFinder(e *Environment) error {
 			return e.newClient(config.NodeID{Role: config.RoleCoordinator, Group: 1})
 		},
 		ListFinders:   e.listFindersByNumber,
+		WaitForExit:   e.network.WaitForExit,
 		GetPreference: e.getPreference,
 		StartTask:     e.Go,
 		// A standby has few threads, and takes over with a backlog.

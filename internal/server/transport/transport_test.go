@@ -32,10 +32,11 @@ func (identityServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 }
 
 type fixture struct {
-	t         *testing.T
-	authority *auth.Authority
-	cluster   *config.Cluster
-	server    *Network
+	stopServer func()
+	t          *testing.T
+	authority  *auth.Authority
+	cluster    *config.Cluster
+	server     *Network
 }
 
 func createAuthority(t *testing.T) *auth.Authority {
@@ -61,6 +62,7 @@ func startFixture(t *testing.T) *fixture {
 	server := f.server.NewServer()
 	pb.RegisterAdminServiceServer(server, identityServer{})
 	go func() { _ = server.Serve(listener) }()
+	f.stopServer = server.Stop
 	t.Cleanup(server.Stop)
 	return f
 }

@@ -2,6 +2,7 @@ package finderrole
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,4 +58,33 @@ func (r *Role) watchHolder(ctx context.Context) error {
 		last.isUnreachable.Store(status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded)
 	}
 	return nil
+}
+
+// watchExits lets a standby take the lease of a killed holder without waiting for its expiry. A holder that is paused,
+// or whose machine or link has failed, gives no such evidence.
+func (r *Role) watchExits(ctx context.Context) error {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	for watchedCount := 0; ; {
+		for ; watchedCount < r.config.GetSettings().FinderCount; watchedCount++ {
+			if peer := (config.NodeID{Role: config.RoleFinder, Member: uint32(watchedCount + 1)}); peer != r.config.ID {
+				watchers.Go(func() { r.watchExit(ctx, peer) })
+			}
+		}
+		if !wait.SleepUntilMultiple(ctx, settingsCheckInterval) {
+			return nil
+		}
+	}
+}
+
+func (r *Role) watchExit(ctx context.Context, peer config.NodeID) {
+	for r.config.WaitForExit(ctx, peer) {
+		if last := r.renewal.Load(); last != nil && last.holder == peer.String() {
+			r.config.Logger.Info("the active finder's process has exited", "holder", last.holder)
+			select {
+			case r.exitedHolders <- last.holder:
+			default:
+			}
+		}
+	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	NewLeaseClient func() *replica.Client
 	// ListFinders returns a connection to each finder, indexed by number - 1.
 	ListFinders func() []grpc.ClientConnInterface
+	// WaitForExit returns true when the process of a finder that was connected has exited, and false when ctx ends.
+	WaitForExit func(ctx context.Context, finder config.NodeID) bool
 	// GetPreference says where the finder runs.
 	GetPreference func() succession.Preference
 	// StartTask runs a task until the process shuts down.
@@ -67,6 +69,10 @@ type Role struct {
 	leasePolls durationSamples
 	// renewal is nil until shard 1 has answered.
 	renewal atomic.Pointer[renewal]
+	// exitedHolders passes the name of a holder whose process has exited to renewLease.
+	exitedHolders chan string
+	// holderExitedAt tells the view that it has got the lease because of such an exit.
+	holderExitedAt atomic.Pointer[time.Time]
 	// candidacy is that of the last round of followPreference.
 	candidacy atomic.Pointer[pb.Candidacy]
 	// explainSlots admits explanations.
@@ -76,7 +82,7 @@ type Role struct {
 
 // Start starts the role's tasks. The caller registers the result as its pb.FinderServiceServer.
 func Start(config Config) *Role {
-	role := &Role{config: config, explainSlots: fairshare.NewQueue(explainSlotCount)}
+	role := &Role{config: config, explainSlots: fairshare.NewQueue(explainSlotCount), exitedHolders: make(chan string, 1)}
 	role.view.Store(newView(role))
 	role.candidacy.Store(&pb.Candidacy{})
 	role.registerMetrics()
@@ -85,6 +91,7 @@ func Start(config Config) *Role {
 	config.StartTask("finder handover", role.watchStandbys)
 	config.StartTask("finder preference", role.followPreference)
 	config.StartTask("finder holder watch", role.watchHolder)
+	config.StartTask("finder exit watch", role.watchExits)
 	config.StartTask("finder election", role.electWithoutLease)
 	return role
 }
@@ -124,16 +131,24 @@ func (r *Role) renewLease(ctx context.Context) error {
 	lease := finder.Lease{Holder: r.config.ID.String()}
 	for {
 		var dueAt time.Time
+		var exitedHolder string
 		select {
 		case <-ctx.Done():
 			r.releaseLease(ctx, shard)
 			return nil
 		case dueAt = <-ticker.C:
+		case exitedHolder = <-r.exitedHolders:
+			dueAt = time.Now()
 		}
 		holdsLease := false
 		if r.isHandingOver.Load() {
 			r.releaseLease(ctx, shard)
 		} else if view := r.view.Load(); view.isStarted.Load() && view.heardLedgerCount.Load() > 0 {
+			if exitedHolder != "" {
+				// The client keeps the order, so the poll need not wait for this answer.
+				release := &pb.CoordinatorRequest{FinderLease: lease.BuildRelease(exitedHolder)}
+				shard.Client.Submit(pb.Encode(release), replica.PriorityHigh, func([]byte, error) {})
+			}
 			var err error
 			holdsLease, err = r.pollLease(ctx, shard, &lease, &view.checkpoints)
 			if err == nil && !holdsLease && lease.IsRequested() {
@@ -145,6 +160,9 @@ func (r *Role) renewLease(ctx context.Context) error {
 			}
 			r.leaseAnswerCount.Add(1)
 			r.leasePolls.addSample(time.Since(dueAt))
+		}
+		if holdsLease && exitedHolder != "" {
+			r.holderExitedAt.Store(&dueAt)
 		}
 		r.setActive(holdsLease)
 	}

@@ -234,7 +234,11 @@ func (v *graphView) planCycles(ctx context.Context) error {
 		v.core.SetTime(v.now.Sub(v.startTime).Milliseconds())
 		v.applyInputs()
 		v.checkSources()
-		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
+		isActive := v.isStarted.Load() && v.role.holdsLease.Load()
+		v.core.SetActive(isActive)
+		if isActive && v.role.holderExitedAt.Load() != nil {
+			v.core.ShortenTakeover(time.Since(*v.role.holderExitedAt.Swap(nil)))
+		}
 		v.updateHintStreams(ctx)
 		v.checkpoints.synchronizeFinder(v.core, v.now)
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
