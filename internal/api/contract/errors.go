@@ -23,6 +23,7 @@ var statusCodes = map[pb.ErrorCode]connect.Code{
 	pb.ErrorCode_ERROR_CODE_NOT_FOUND:          connect.CodeNotFound,
 	pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS: connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED:  connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_LIMIT_REACHED:      connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_DISPUTED:           connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_CONFIRMED:          connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_TERMS_MISMATCH:     connect.CodeFailedPrecondition,

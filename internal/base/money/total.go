@@ -1,8 +1,11 @@
 package money
 
 import (
+	"encoding/binary"
 	"math/big"
 	"math/bits"
+
+	"github.com/cervane/cervane/internal/base/flat"
 )
 
 // Total is an exact sum of minor units. It has 128 bits, because the sum of a
@@ -17,6 +20,23 @@ func (t *Total) Add(minorUnits int64) {
 	var carry uint64
 	t.low, carry = bits.Add64(t.low, uint64(minorUnits), 0)
 	t.high += minorUnits>>63 + int64(carry)
+}
+
+// AddTotal adds another sum.
+func (t *Total) AddTotal(other Total) {
+	var carry uint64
+	t.low, carry = bits.Add64(t.low, other.low, 0)
+	t.high += other.high + int64(carry)
+}
+
+// AppendVarints appends the encoding that ReadTotal reads.
+func (t Total) AppendVarints(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(t.high)), t.low)
+}
+
+// ReadTotal is the inverse of AppendVarints.
+func ReadTotal(fields *flat.Decoder) Total {
+	return Total{high: fields.ReadInt(), low: fields.ReadUint()}
 }
 
 // GetCapped returns a sum that is not negative, or limit if that is lower.

@@ -37,7 +37,8 @@ func (r *Row) CompareTo(other *Row) int {
 
 // RowReader reads the rows that exist.
 type RowReader interface {
-	// GetRow returns the first row with an indexed key. Its Value is nil if there is none, and belongs to the caller.
+	// GetRow returns the row with an indexed key that expires last. Its Value is nil if there is none, and belongs to
+	// the caller.
 	GetRow(key RowKey) (Row, error)
 	// ScanRows visits the rows with keys from first to last, in order, until visit returns false. The argument of visit
 	// is valid only during the call.

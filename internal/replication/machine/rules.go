@@ -185,6 +185,10 @@ const (
 	VersionTimeGapConfirmation = 7
 	// VersionWholeSecondRetention: a ledger that retains history for a day or a cycle does so from the start of a second.
 	VersionWholeSecondRetention = 7
+	// VersionDeferredDebts: a ledger stores the obligations that are not due as rows, and paces their release.
+	VersionDeferredDebts = 7
+	// VersionFinalLimits: a ledger's limit on accounts or obligations is LIMIT_REACHED, which is final for its attempt.
+	VersionFinalLimits = 7
 )
 
 // Account settings, intraday payments and confirmed debts.

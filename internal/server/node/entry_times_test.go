@@ -49,3 +49,5 @@ func TestEntryTimesAreBoundedAndCoverEveryLag(t *testing.T) {
 		}
 	}
 }
+
+func (discardedHistory) GetRows() machine.RowStore { return nil }

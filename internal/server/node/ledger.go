@@ -56,6 +56,7 @@ func startLedger(environment *Environment) error {
 	}
 	environment.Go("watcher", role.runWatcher)
 	environment.Go("inquiries", role.runInquiries)
+	environment.Go("release", func(ctx context.Context) error { return role.runRelease(ctx, &load) })
 	return environment.Metrics.Register(ledgerCollector{role})
 }
 

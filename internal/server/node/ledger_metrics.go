@@ -39,6 +39,8 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("accounts", "Open accounts.", float64(status.AccountCount))
 	sendGauge("open_obligations", "Obligations that are neither settled nor cancelled.",
 		float64(status.OpenObligationCount))
+	sendGauge("deferred_obligations", "Open obligations on disk, which are not due or await their release.",
+		float64(status.DeferredObligationCount))
 	sendGauge("overdue_legs", "Escrows held past the final timeout plus 30 s.", float64(status.OverdueLegCount))
 	var paused float64
 	if status.Paused {

@@ -21,7 +21,9 @@ const (
 type applyLoad struct {
 	intervalStart, entryStart time.Time
 	busyTime                  time.Duration
-	isHigh                    bool
+	// totalBusyTime is never reset.
+	totalBusyTime time.Duration
+	isHigh        bool
 }
 
 // beginEntry reports whether an entry with payloadBytes of requests should use workers.
@@ -35,7 +37,10 @@ func (a *applyLoad) beginEntry(now time.Time, payloadBytes int) (usesWorkers boo
 	return a.isHigh && payloadBytes >= minWorkerPayloadBytes
 }
 
-func (a *applyLoad) endEntry(now time.Time) { a.busyTime += now.Sub(a.entryStart) }
+func (a *applyLoad) endEntry(now time.Time) {
+	a.busyTime += now.Sub(a.entryStart)
+	a.totalBusyTime += now.Sub(a.entryStart)
+}
 
 // countSpareThreads leaves out the apply loop's own thread. An idle worker polls, so it should not have to share one.
 func countSpareThreads() int { return min(runtime.GOMAXPROCS(0)/2, maxWorkerCount) }

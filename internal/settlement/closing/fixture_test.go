@@ -116,6 +116,7 @@ func (f *fixture) restartLedger(number uint32) {
 	var snapshot bytes.Buffer
 	require.NoError(f.t, f.ledgers[number-1].Snapshot()(&snapshot))
 	f.ledgers[number-1] = ledger.New(ledger.Config{ID: number, LedgerCount: 3})
+	f.ledgers[number-1].AttachRows(f.histories[number-1].GetRows())
 	require.NoError(f.t, f.ledgers[number-1].Restore(&snapshot))
 }
 

@@ -257,7 +257,8 @@ func TestCutOffPaysDuringABackupsPause(t *testing.T) {
 
 func TestCutOffWaitsUntilEveryDebtIsMarkedDue(t *testing.T) {
 	f := newFixture(t)
-	f.postSmallDebts(20_001, monday+1)
+	// The entry of the cut-off releases 24,000.
+	f.postSmallDebts(24_001, monday+1)
 	f.depositFunds(0, 1)
 	f.applyText(1, `day {advance {date: 20823 pay_due: true pays_at_cut_off: true ledger_count: 2}}`)
 	f.timeMS += swap.DayMS

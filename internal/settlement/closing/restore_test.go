@@ -26,6 +26,7 @@ func newRestoredClose(t *testing.T) *fixture {
 		var backup bytes.Buffer
 		require.NoError(t, f.ledgers[number].Snapshot()(&backup))
 		f.ledgers[number] = ledger.New(ledger.Config{ID: number + 1, LedgerCount: 3, ClusterID: "restored"})
+		f.ledgers[number].AttachRows(f.histories[number].GetRows())
 		require.NoError(t, f.ledgers[number].Restore(&backup))
 	}
 	return f

@@ -22,7 +22,7 @@ func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
 		return compact.None, rejection
 	}
 	if l.accounts.GetCount() >= maxAccounts {
-		return compact.None, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+		return compact.None, l.rejectAtLimit(
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
 	}
 	number := l.accounts.AddAccount(name)

@@ -9,9 +9,16 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// findChangeable returns an open obligation that has not been cancelled, or nil.
+// findChangeable returns an open obligation that has not been cancelled, or nil. It reloads a deferred one.
 func (l *Ledger) findChangeable(debtor, id string) (debts.Ref, *debts.Obligation) {
-	found, isFound := l.findOpenObligation(l.accounts.FindNumber(debtor), id)
+	number := l.accounts.FindNumber(debtor)
+	found, isFound := l.findOpenObligation(number, id)
+	if !isFound {
+		key := debts.ComputeKey(debtor, id)
+		if stored := l.findDeferred(number, key); stored != nil {
+			found, isFound = l.reloadObligation(key, stored), true
+		}
+	}
 	if !isFound || found.GetRecord().HasFlag(debts.FlagCancelRequested) {
 		return found, nil
 	}

@@ -37,6 +37,8 @@ func (l *Ledger) isAllowed(caller machine.Role, kind any) bool {
 		return isGateway && !kind.Claim.FollowUp || isShard
 	case *pb.LedgerCommand_Relay, *pb.LedgerCommand_ReleaseHeld:
 		return caller == machine.RoleSelf
+	case *pb.LedgerCommand_ReleaseDue:
+		return caller == machine.RoleSelf && l.version >= machine.VersionDeferredDebts
 	case *pb.LedgerCommand_Abandon:
 		// Without a first timeout, a command can mark only a cycle that this ledger has not seen.
 		isUnseenFoundCycle := swaps.IsFinderID(kind.Abandon.SubmissionId) && kind.Abandon.FirstTimeoutMs == 0

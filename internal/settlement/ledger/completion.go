@@ -222,6 +222,7 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 			_, _ = l.openAccount(source.Payee)
 		}
 		l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
+		l.releasePairDebts(added.Payer, added.Payee)
 		if added.Payer == compact.None || len(allocations) > 0 && !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}

@@ -91,7 +91,7 @@ func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
 		min(int(l.debts.GetLastSequence()-state.lastSequence), maxRoundPostCount)
 	state.roundCount, state.lastSequence = state.roundCount+1, l.debts.GetLastSequence()
 	// A debt that lacks its mark, or its entry in the index, may be its debtor's oldest.
-	if l.getAllDebts().HasUnmarkedDue(l.timeMS) || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
+	if l.awaitsRelease() || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
 		return false
 	}
 	book.payRound(&state.pending, maxDebtCount)

@@ -34,9 +34,9 @@ func checkDeadline(extension wire.Extension, valueDate uint32, dueAtMS int64) *p
 }
 
 // markMissedDeadlines precedes the requests of an entry, so that a late payment does not hide a missed deadline.
+// It also follows a release of deferred obligations.
 func (l *Ledger) markMissedDeadlines() {
-	// A deadline follows its debt's due time, and so does its event.
-	if table := l.getAllDebts(); !table.HasDeadlineBefore(l.timeMS) || table.HasUnmarkedDue(l.timeMS) {
+	if !l.getAllDebts().HasDeadlineBefore(l.timeMS) {
 		return
 	}
 	for range maxDuePerEntry {
@@ -44,11 +44,24 @@ func (l *Ledger) markMissedDeadlines() {
 		if !isFound {
 			return
 		}
-		l.changeObligation(late, debts.Change{
-			Action:    pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED,
-			Extension: late.GetAttributes().Extension.ModifyFields(func(fields *pb.Obligation) { fields.DeadlineMissed = true }),
-		})
-		l.totals.missedDeadlineCount++
+		// A deadline follows its debt's due time, and so does its event.
+		if late.GetRecord().HasFlag(debts.FlagNotDue) {
+			l.markObligationDue(late)
+		}
+		l.markDeadlineIfMissed(late)
 		l.submitFullBlock()
 	}
+}
+
+// markDeadlineIfMissed takes an obligation that is marked as due.
+func (l *Ledger) markDeadlineIfMissed(source debts.Ref) {
+	extension := source.GetAttributes().Extension
+	if fields := extension.DecodeFields(); fields.GetDeadlineMs() == 0 || fields.DeadlineMs >= l.timeMS || fields.DeadlineMissed {
+		return
+	}
+	l.changeObligation(source, debts.Change{
+		Action:    pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED,
+		Extension: extension.ModifyFields(func(fields *pb.Obligation) { fields.DeadlineMissed = true }),
+	})
+	l.totals.missedDeadlineCount++
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -38,14 +39,17 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 	return l.reportObligation(found)
 }
 
-// markObligationsDue tells the finders of each obligation whose due time has come. That is no public event.
+// markObligationsDue starts an entry before machine.VersionDeferredDebts.
 func (l *Ledger) markObligationsDue() {
+	if l.version >= machine.VersionDeferredDebts {
+		return
+	}
 	for range maxDuePerEntry {
 		due, isFound := l.getAllDebts().TakeDueObligation(l.timeMS)
 		if !isFound {
 			return
 		}
-		l.changeObligation(due, debts.Change{ClearedFlags: debts.FlagNotDue})
+		l.markObligationDue(due)
 		l.submitFullBlock()
 	}
 }

@@ -125,9 +125,10 @@ func TestObligationBecomesEligibleAtItsValueDate(t *testing.T) {
 	f.expectNettable(91)
 }
 
-func TestManyObligationsFallDueOverSeveralEntries(t *testing.T) {
+func TestManyObligationsFallDueOverSeveralEntriesOfVersion6(t *testing.T) {
 	const count = 30_000
 	f, posts := newFixture(t), make([]any, count)
+	f.version = machine.VersionDeferredDebts - 1
 	for index := range posts {
 		posts[index] = &pb.PostCommand{
 			Debtor:    "alice",

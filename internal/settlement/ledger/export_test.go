@@ -30,3 +30,14 @@ var InitialRoundDebtCount = &initialRoundDebtCount
 
 // IntradayDebtCount is the limit of an intraday round.
 var IntradayDebtCount = &intradayDebtCount
+
+// MaxPageEntryCount is the limit of one page's scan of deferred obligations.
+var MaxPageEntryCount = &maxPageEntryCount
+
+// MaxReleasedCount is the number of obligations in memory that suspends the release.
+const MaxReleasedCount = maxReleasedCount
+
+// RaiseDeferredCount counts count more deferred obligations, without their rows.
+func (l *Ledger) RaiseDeferredCount(count int) {
+	*(*int)(reflect.ValueOf(l.deferred).Elem().FieldByName("count").Addr().UnsafePointer()) += count
+}

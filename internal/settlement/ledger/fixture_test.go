@@ -185,6 +185,7 @@ func (f *fixture) takeSnapshot() []byte {
 func (f *fixture) restartLedger() {
 	f.t.Helper()
 	restored := ledger.New(ledger.Config{ID: f.ledger.GetStatus().Ledger, LedgerCount: ledgerCount})
+	restored.AttachRows(f.history.GetRows())
 	if err := restored.Restore(bytes.NewReader(f.takeSnapshot())); err != nil {
 		f.t.Fatalf("Restore: %v", err)
 	}

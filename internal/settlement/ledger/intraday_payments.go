@@ -48,7 +48,7 @@ func (l *Ledger) isPaidIntraday(post *wire.Post) bool {
 // runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations.
 func (l *Ledger) runIntradayRound() {
 	// A debt that lacks its mark may be its debtor's first.
-	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion || l.getAllDebts().HasUnmarkedDue(l.timeMS) {
+	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion || l.awaitsRelease() {
 		return
 	}
 	book := &paymentBook{

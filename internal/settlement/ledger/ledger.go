@@ -1,7 +1,7 @@
 // Package ledger implements the deterministic state machine of one cash
 // ledger: accounts, obligations, reservations and hash-time-locked escrows. It
 // performs no I/O; each committed log entry supplies the ledger time. Open
-// state is in memory, and whatever has closed is in the replica's history.
+// state is in memory. Whatever has closed, or is not due yet, is in the replica's history.
 //
 // Invariants, after every entry:
 //
@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/deferred"
 	"github.com/cervane/cervane/internal/settlement/ledger/pending"
 	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
@@ -58,6 +59,7 @@ type Ledger struct {
 
 	accounts   accounts.Table
 	debts      *debts.Table
+	deferred   *deferred.Table
 	swaps      swaps.Table
 	tombstones swaps.TombstoneSet
 	timers     swaps.Deadlines
@@ -95,6 +97,8 @@ type Ledger struct {
 	// isActorDelegated is its wire.BatchHeader.IsDelegated.
 	isActorDelegated bool
 	round            roundRequest
+	// requestedReleaseCount is the result of requestRelease.
+	requestedReleaseCount int
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte
@@ -138,6 +142,7 @@ func newEmpty(config Config) *Ledger {
 		chunks:       &chunkSource{preparer: preparer{ledgerID: config.ID, accounts: accountTable.GetNames()}},
 		records:      &recordQueue{},
 		debts:        &debts.Table{},
+		deferred:     &deferred.Table{},
 		journal:      journal.NewWriter(config.ID),
 		laterChanges: map[dayAccount]int64{},
 		heldSwaps:    map[int32]struct{}{},
@@ -161,6 +166,9 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.ResetEntryCounts()
+	l.deferred.AttachRows(history.GetRows())
+	l.chunks.preparer.rows = l.deferred.GetOccupiedRows()
+	previousTimeMS := l.timeMS
 	l.startWorkers(entry)
 	if followsBackup {
 		l.suspendPayments()
@@ -190,6 +198,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.stopWorkers()
 	}
 	l.removeClosedObligations()
+	l.exchangeDeferredDebts(previousTimeMS)
 	l.runIntradayRound()
 	l.finishPaymentRequests()
 	if len(l.notices) > 0 {
@@ -330,6 +339,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.retainHistory(kind.Retain)
 	case *pb.LedgerCommand_Relay:
 		return l.relayReveals(kind.Relay)
+	case *pb.LedgerCommand_ReleaseDue:
+		return l.requestRelease(int(kind.ReleaseDue))
 	case *pb.LedgerCommand_ReleaseHeld:
 		return l.releaseHeldSwaps(kind.ReleaseHeld)
 	default:

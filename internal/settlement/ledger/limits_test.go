@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -25,6 +26,8 @@ func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
 				Id:       strconv.Itoa(index),
 				Creditor: strconv.Itoa(index % 1000),
 				Amount:   1,
+				// The limit covers the obligations on disk too.
+				ValueDate: uint32(index % 100 / 99 * 9),
 			}
 		}
 		f.applyEntry(buildRequest(posts))
@@ -35,7 +38,7 @@ func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
 	f.restartLedger()
 	f.expectCode(
 		&pb.PostCommand{Debtor: "alice", Id: "next", Creditor: "0", Amount: 1},
-		pb.ErrorCode_ERROR_CODE_OVERLOADED,
+		pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
 	)
 	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "next", Creditor: "carol", Amount: 1})
 	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "0"})
@@ -49,12 +52,41 @@ func TestDebtorsShareShrinksAsTheLedgerFills(t *testing.T) {
 		name, count := string(rune('a'+debtor)), 0
 		for ; count < 600; count++ {
 			result := f.executeCommand(&pb.PostCommand{Debtor: name, Id: f.newRequestID(), Creditor: "z", Amount: 1})
-			if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+			if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_LIMIT_REACHED {
 				break
 			}
 		}
 		if count != expectedCount {
 			t.Errorf("debtor=%q has posted %d obligations, expected %d", name, count, expectedCount)
+		}
+	}
+}
+
+func TestLimitErrorSaysWhatIsFullAndIsFinal(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		inMemoryCount, deferredCount int
+		valueDate                    uint32
+		// expectedText is empty for a post that is accepted.
+		expectedText string
+	}{
+		{ledger.MaxOpenObligations, 0, 0, "ledger=1 has its maximum of 25000000 open obligations that are due"},
+		{ledger.MaxOpenObligations, 0, 9, ""},
+		{ledger.MaxOpenObligations - 12, 0, 0, "it can take 10 more of its maximum of 25000000 open obligations that are due"},
+		{ledger.MaxOpenObligations - 12, 0, 9, ""},
+		{0, 150_000_000, 9, "ledger=1 has its maximum of 150000000 open obligations, due or not"},
+		{0, 150_000_000 - 12, 9, "it can take 10 more of its maximum of 150000000 open obligations,"},
+		{ledger.MaxOpenObligations - 1000, 124_000_000, 0, ""},
+	} {
+		f := newFundedFixture(t)
+		f.ledger.RaiseOpenCount(testCase.inMemoryCount)
+		f.ledger.RaiseDeferredCount(testCase.deferredCount)
+		post := &pb.PostCommand{Debtor: "alice", Id: "z", Creditor: "bob", Amount: 1, ValueDate: testCase.valueDate}
+		switch rejection := f.executeCommand(post).Error; {
+		case testCase.expectedText == "" && rejection == nil:
+		case testCase.expectedText == "" || !strings.Contains(rejection.GetMessage(), testCase.expectedText) ||
+			rejection.Code != pb.ErrorCode_ERROR_CODE_LIMIT_REACHED || rejection.Retryable || rejection.NextAttempt != 1:
+			t.Errorf("%+v: error={%v}, expected a final LIMIT_REACHED with that text, or none without one", testCase, rejection)
 		}
 	}
 }

@@ -37,6 +37,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.timeMS, l.cursor, l.paused = status.TimeMs, status.Cursor, status.Paused
 	l.version = uint8(header.FormatVersion)
+	l.deferred.AttachRows(target.deferred.GetRows())
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs
@@ -199,6 +200,8 @@ func (d *Loader) loadField(number protowire.Number, value []byte) error {
 	case d == nil:
 	case number == field.LedgerSnapshotAccounts:
 		return loadEncoded(value, d.LoadAccount)
+	case number == field.LedgerSnapshotDeferred:
+		return d.loaded.deferred.LoadState(value, d.loaded.accounts.GetCount())
 	case number == field.LedgerSnapshotObligationBlocks:
 		return d.debts.LoadObligations(value)
 	case number == field.LedgerSnapshotSubmissions:

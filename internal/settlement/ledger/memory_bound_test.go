@@ -88,10 +88,11 @@ func TestPostsBeyondTheLimitAreRefusedWithoutEffect(t *testing.T) {
 			count, growthBytes, openDebtLimit)
 	}
 	excess := buildCommand(openDebtLimit)
-	if err := f.executeAs(machine.RoleGateway, excess).Error; err.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED ||
-		!err.Retryable {
-		t.Errorf("the excess has error=%v, expected a retryable OVERLOADED", err)
+	if err := f.executeAs(machine.RoleGateway, excess).Error; err.GetCode() != pb.ErrorCode_ERROR_CODE_LIMIT_REACHED ||
+		err.Retryable {
+		t.Errorf("the excess has error=%v, expected a final LIMIT_REACHED", err)
 	}
 	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "0"})
+	excess.Attempt = 1
 	f.requireAccepted(excess)
 }

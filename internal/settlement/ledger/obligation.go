@@ -4,25 +4,13 @@ import (
 	"bytes"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// maxOpenObligations bounds a ledger's memory (S10), at about 250 bytes each.
-	maxOpenObligations = 25_000_000
-	// maxOpenObligationsVersion2 is that bound for entries of version 2.
-	maxOpenObligationsVersion2 = 10_000_000
-	// maxOpenDebts keeps one debtor from using up the ledger's limit.
-	maxOpenDebts = 1_000_000
-	// From machine.VersionDebtShare on, a debtor also has at most 1/debtShareDivisor of the ledger's free capacity.
-	debtShareDivisor = 5
-)
-
-// findOpenObligation takes an account number or compact.None.
+// findOpenObligation takes an account number or compact.None, and finds no deferred obligation.
 func (l *Ledger) findOpenObligation(debtor int32, id string) (found debts.Ref, isFound bool) {
 	return l.getDebts(debtor).FindObligation(debtor, id)
 }
@@ -30,13 +18,17 @@ func (l *Ledger) findOpenObligation(debtor int32, id string) (found debts.Ref, i
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
 // The message of a closed one is nil from machine.VersionKeyedLookups on, and before that if it has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
-	if open, isOpen := l.findOpenObligation(l.accounts.FindNumber(debtor), id); isOpen {
+	number, key := l.accounts.FindNumber(debtor), debts.ComputeKey(debtor, id)
+	if open, isOpen := l.findOpenObligation(number, id); isOpen {
 		return l.describeObligation(open), pb.ObligationState_OBLIGATION_STATE_OPEN
+	}
+	if stored := l.findDeferred(number, key); stored != nil {
+		return describeDeferred(l.config.ID, stored, l.accounts.GetName), pb.ObligationState_OBLIGATION_STATE_OPEN
 	}
 	if closed := l.findClosedObligation(debtor, id); closed != nil {
 		return closed, closed.State
 	}
-	record, _ := l.history.GetID(debts.ComputeKey(debtor, id))
+	record, _ := l.history.GetID(key)
 	return nil, getClosedState(record)
 }
 
@@ -79,6 +71,10 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 	if open, isOpen := l.findPostedObligation(write, debtor); isOpen {
 		return l.postRemainder(post, l.repeatOpenPost(post, open), gatewayRejection)
 	}
+	if stored := l.findDeferredPost(write, debtor); stored != nil {
+		repeated := compareOpenPost(l.config.ID, post, &stored.Obligation, stored.BuildText(), l.accounts.GetName)
+		return l.postRemainder(post, repeated, gatewayRejection)
+	}
 	if record, isUsed := l.history.GetID(key); isUsed {
 		if repeated := l.repeatPost(post, record); repeated != nil {
 			return l.postRemainder(post, repeated, gatewayRejection)
@@ -94,14 +90,18 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 }
 
 func (l *Ledger) repeatOpenPost(post *wire.Post, existing debts.Ref) *pb.LedgerResult {
-	open, text := existing.GetRecord(), existing.GetText()
-	attributes := open.GetPostedAttributes(text)
+	return compareOpenPost(l.config.ID, post, existing.GetRecord(), existing.GetText(), l.accounts.GetName)
+}
+
+// compareOpenPost returns the answer to a post that has the ID of an open obligation with text.
+func compareOpenPost(ledgerID uint32, post *wire.Post, open *debts.Obligation, text []byte, getName func(int32) string) *pb.LedgerResult {
+	attributes, creditor := open.GetPostedAttributes(text), getName(open.GetCreditor())
 	attributes.DueAtMS = post.Attributes.DueAtMS
-	if l.accounts.GetName(open.GetCreditor()) != post.Creditor || open.GetPostedAmount() != post.Amount ||
-		attributes != post.Attributes {
-		posted := l.fillObligation(open, text, &pb.Obligation{})
+	if creditor != post.Creditor || open.GetPostedAmount() != post.Amount || attributes != post.Attributes {
+		posted := &pb.Obligation{}
+		open.FillMessage(posted, ledgerID, text, post.Debtor, creditor)
 		posted.ValueDate = swap.FormatDate(attributes.ValueDate)
-		return l.rejectOtherDebt(post, posted)
+		return rejectOtherDebt(post, posted)
 	}
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }
@@ -116,18 +116,13 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
 		return rejection
 	}
-	maxCount := maxOpenObligations
-	if l.version < machine.VersionLargeObligationLimit {
-		maxCount = maxOpenObligationsVersion2
-	}
-	if l.hasOpenObligations(maxCount) {
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxCount)
+	if rejection := l.checkLedgerCapacity(post); rejection != nil {
+		return rejection
 	}
 	if debtor == compact.None {
 		debtor, rejection = l.openAccount(post.Debtor)
 	} else {
-		rejection = l.rejectNewDebt(post.Debtor, debtor)
+		rejection = l.rejectNewDebt(post, debtor)
 	}
 	if rejection != nil {
 		return rejection
@@ -144,26 +139,4 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 	}
 	l.acceptPost(write, debtor)
 	return nil
-}
-
-// rejectNewDebt returns nil if the account with name and number may post a debt.
-func (l *Ledger) rejectNewDebt(name string, number int32) *pb.LedgerResult {
-	switch maxCount := l.getMaxOpenDebts(); {
-	case l.accounts.GetAccount(number).IsSuspended():
-		return l.rejectSuspended(name)
-	case l.getDebts(number).HasOpenDebts(number, int32(maxCount)):
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"debtor=%q has its maximum of %d open obligations on ledger=%d", name, maxCount, l.config.ID)
-	}
-	return nil
-}
-
-// getMaxOpenDebts returns a debtor's limit, which shrinks as the ledger fills, so that a few debtors cannot take what
-// is left from the others. The obligations that the current entry has closed still count.
-func (l *Ledger) getMaxOpenDebts() int {
-	if l.version < machine.VersionDebtShare {
-		return maxOpenDebts
-	}
-	freeCount := maxOpenObligations - l.debts.GetMaxOpenCount()
-	return min(max(freeCount/debtShareDivisor, 1), maxOpenDebts)
 }

@@ -165,6 +165,8 @@ func (p *Predictor) addObligationChange(debtor, id string, cursor uint64) {
 	if number := l.accounts.FindNumber(debtor); number != compact.None {
 		if open, isOpen := l.debts.GetPartition(number).FindObligation(number, id); isOpen {
 			p.addKey(writeKey{keyOfPair, debtor, l.accounts.GetName(open.GetRecord().GetCreditor())}, cursor)
+		} else if stored := l.findDeferred(number, debts.ComputeKey(debtor, id)); stored != nil {
+			p.addKey(writeKey{keyOfPair, debtor, l.accounts.GetName(stored.GetCreditor())}, cursor)
 		}
 	}
 }
@@ -204,16 +206,17 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 // isAdmissible reports whether post will pass validatePost and addObligation.
 func (p *Predictor) isAdmissible(post *wire.Post) bool {
 	l, pendingCount := p.ledger, p.pending.GetLength()
-	freeCount := maxOpenObligations - l.debts.GetMaxOpenCount() - pendingCount
-	if validatePost(post) != nil || l.checkExtension(&post.Attributes) != nil || freeCount < debtShareDivisor*maxPendingKeyCount || l.isAwaitingControls() || l.isRetired() ||
+	freeInMemory, freeTotal := l.getFreeCounts()
+	freeCount := min(freeInMemory, freeTotal) - pendingCount
+	if validatePost(post) != nil || l.checkExtension(&post.Attributes) != nil || freeCount < debtShareDivisor*maxPendingKeyCount ||
+		l.isAwaitingControls() || l.isRetired() ||
 		l.accounts.GetCount()+pendingCount >= maxAccounts ||
 		p.pendingCounts[writeKey{kind: keyOfAccount, debtor: post.Debtor}] > 0 {
 		return false
 	}
 	debtor := l.accounts.FindNumber(post.Debtor)
-	maxDebtCount := min(freeCount/debtShareDivisor, maxOpenDebts) - pendingCount
 	return debtor == compact.None || !l.accounts.GetAccount(debtor).IsSuspended() &&
-		!l.debts.GetPartition(debtor).HasOpenDebts(debtor, int32(maxDebtCount))
+		l.hasAmpleCapacity(debtor, l.debts.GetPartition(debtor).GetDebtCountBound(debtor)+pendingCount, pendingCount)
 }
 
 // isNewAndNettable reports whether an admissible post is due, is the only pending write of its ID, repeats no open
@@ -227,7 +230,8 @@ func (p *Predictor) isNewAndNettable(post *wire.Post) bool {
 	nettableCount := p.pendingCounts[writeKey{keyOfPair, post.Debtor, post.Creditor}]
 	if debtor := l.accounts.FindNumber(post.Debtor); debtor != compact.None {
 		partition := l.debts.GetPartition(debtor)
-		if _, isOpen := partition.FindObligation(debtor, post.ID); isOpen {
+		if _, isOpen := partition.FindObligation(debtor, post.ID); isOpen ||
+			l.deferred.HasDebts(debtor, 1) && l.findDeferred(debtor, debts.ComputeKey(post.Debtor, post.ID)) != nil {
 			return false
 		}
 		if pair := partition.FindPair(debtor, l.accounts.FindNumber(post.Creditor)); pair != compact.None {

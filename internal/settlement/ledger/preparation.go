@@ -43,6 +43,8 @@ type preparedWrite struct {
 	debts.PreparedPost
 	// err is the result of validatePost.
 	err *pb.Error
+	// isNotDeferred is true only if no deferred obligation has the post's ID.
+	isNotDeferred bool
 }
 
 // chunkPosition orders the chunks of an entry.
@@ -99,6 +101,9 @@ type preparer struct {
 	postKeys   []machine.IDKey
 	postProbes []*debts.Probe
 	mayBeUsed  [chunkSize]bool
+	// rows is nil unless the entry has started with deferred obligations. rowKeys serves screenDeferredPosts.
+	rows    machine.RowStore
+	rowKeys [chunkSize]machine.RowKey
 }
 
 // prepareChunk overwrites chunk with the items at reader, which it advances.
@@ -107,6 +112,7 @@ func (p *preparer) prepareChunk(reader *chunkReader, chunk *preparedChunk) {
 	p.names = p.names[:0]
 	if reader.isWriteBatch {
 		p.prepareWrites(&reader.writes, chunk)
+		p.screenDeferredPosts(chunk.writes)
 	} else {
 		p.prepareCommands(&reader.commands, chunk)
 	}

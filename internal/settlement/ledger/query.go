@@ -32,7 +32,7 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		result.Status, step = l.GetStatus(), l.readDebtGraph(query.GetOpenState(), result)
 	case query.GetOpenState() != nil:
 		result.Status = l.GetStatus()
-		open = l.captureOpenState()
+		open, step = l.captureOpenState(), l.listAllDeferred(result)
 	default:
 		step, result.Error = l.startQuery(&query, result)
 	}
@@ -40,6 +40,11 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		result.Status.RevokedTokens = l.selectRevocations(query.GetStatus())
 	}
 	return func(history machine.HistoryReader) ([]byte, error) {
+		var encoded []byte
+		var openError error
+		if open != nil {
+			encoded, openError = open.encodeQueryResult(history)
+		}
 		if step != nil {
 			switch err := step(history); {
 			case errors.Is(err, machine.ErrCursorExpired):
@@ -48,13 +53,8 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 				return nil, err
 			}
 		}
-		var encoded []byte
-		if open != nil {
-			var err error
-			encoded, err = open.encodeQueryResult(history)
-			if err != nil {
-				return nil, err
-			}
+		if openError != nil {
+			return nil, openError
 		}
 		encoded, _ = pb.AppendMessage(encoded, result)
 		return encoded, nil
@@ -156,7 +156,8 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		EscrowTotal:               l.accounts.GetTotals().Escrowed,
 		ReservedTotal:             l.accounts.GetTotals().Reserved,
 		AccountCount:              uint64(l.accounts.GetCount()),
-		OpenObligationCount:       uint64(openCount),
+		OpenObligationCount:       uint64(openCount + l.deferred.GetCount()),
+		DeferredObligationCount:   uint64(l.deferred.GetCount()),
 		QueuedLegCount:            l.totals.legCounts[pb.LegQueued],
 		ReservedLegCount:          l.totals.legCounts[pb.LegReserved],
 		LockedLegCount:            l.totals.legCounts[pb.LegLocked],

@@ -34,8 +34,10 @@ type obligationPage struct {
 	query           *pb.ObligationsQuery
 	result          *pb.LedgerQueryResult
 	start, position listPosition
-	budget          pb.PageBudget
-	view            *journal.ClosedView
+	// lastSequence is that of position, or a lower one at which the page ends.
+	lastSequence uint64
+	budget       pb.PageBudget
+	view         *journal.ClosedView
 }
 
 func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
@@ -71,18 +73,28 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	default:
 		position.nextSequence = position.lastSequence + 1
 	}
-	page.start = *position
+	page.start, page.lastSequence = *position, position.lastSequence
 	page.view = l.journal.CaptureClosedView(journal.ClosedFilter{
 		Party: uint32(party), Counterparty: uint32(counterparty), ID: query.Id, CounterpartyID: query.CounterpartyId,
 	}, sinceCursor, l.version)
 	var state *openState
+	var source *deferredLookup
 	if position.nextSequence <= position.lastSequence {
 		state = l.captureOpenState()
+		if l.mayListDeferred(query, party, counterparty) {
+			source = l.captureDeferred()
+		}
 	}
 	return func(history machine.HistoryReader) error {
 		page.view.SetHistory(history)
+		if source != nil {
+			defer source.ReleaseView()
+		}
 		if state != nil {
 			open, err := page.findOpen(history, state, party, counterparty)
+			if err == nil && source != nil {
+				open, err = page.mergeDeferred(history, source, open, party, counterparty)
+			}
 			if err == nil {
 				err = page.addOpenAtStart(open)
 			}
@@ -122,9 +134,13 @@ func matchesQuery(query *pb.ObligationsQuery, message *pb.Obligation, timeMS int
 		(query.Id == "" || query.Id == message.Id) &&
 		(query.Debtor == "" || query.Debtor == message.Debtor) &&
 		hasParty(query.Participant) && hasParty(query.Counterparty) &&
-		(query.CounterpartyId == "" || query.CounterpartyId == message.CounterpartyId) &&
-		(query.Eligibility == pb.ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED ||
-			query.Eligibility == message.GetEligibility(timeMS)) &&
+		(query.CounterpartyId == "" || query.CounterpartyId == message.CounterpartyId) && matchesDueTime(query, message, timeMS)
+}
+
+// matchesDueTime is the part of matchesQuery that concerns the eligibility and the period.
+func matchesDueTime(query *pb.ObligationsQuery, message *pb.Obligation, timeMS int64) bool {
+	return (query.Eligibility == pb.ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED ||
+		query.Eligibility == message.GetEligibility(timeMS)) &&
 		(query.DueUntilMs == 0 || max(message.PostedAtMs, message.DueAtMs) <= query.DueUntilMs &&
 			(message.ClosedAtMs == 0 || message.ClosedAtMs >= query.DueFromMs))
 }
@@ -194,10 +210,10 @@ func (p *obligationPage) addOpenAtStart(open []*pb.Obligation) error {
 		return true
 	}
 	advanceTo := func(sequence uint64) bool { return addOpenBefore(sequence) && p.hasRoom() }
-	err := p.view.VisitClosedSince(position.cursor, position.nextSequence, position.lastSequence,
+	err := p.view.VisitClosedSince(position.cursor, position.nextSequence, p.lastSequence,
 		advanceTo, p.addIfMatching)
-	if err == nil && p.result.NextPageToken == nil {
-		addOpenBefore(position.lastSequence + 1)
+	if err == nil && p.result.NextPageToken == nil && addOpenBefore(p.lastSequence+1) && p.lastSequence < position.lastSequence {
+		p.result.NextPageToken = encodePageToken(position.listNumbers()...)
 	}
 	return err
 }

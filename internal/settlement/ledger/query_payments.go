@@ -28,10 +28,20 @@ func (l *Ledger) startObligationLookup(view *journal.View, debtor, id string) *o
 	return lookup
 }
 
-func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err error) {
+// findDeferred takes a capture of the state in which the lookup has started.
+func (o *obligationLookup) findDeferred(source *deferredLookup) (err error) {
+	if o.found == nil {
+		o.found, o.cursor, err = source.findMessage(o.debtor, o.id)
+	}
+	return err
+}
+
+// finishLookup releases the view of source.
+func (o *obligationLookup) finishLookup(history machine.HistoryReader, source *deferredLookup) (err error) {
+	defer source.ReleaseView()
 	o.view.SetHistory(history)
-	if o.found != nil {
-		return nil
+	if err := o.findDeferred(source); err != nil || o.found != nil {
+		return err
 	}
 	// An obligation that was posted after the view may name accounts that the view lacks.
 	o.found, o.cursor, err = readClosedObligation(&o.view.Lookup, o.number, o.debtor, o.id)
@@ -43,8 +53,9 @@ func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err erro
 
 func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
 	lookup, timeMS := l.startObligationLookup(l.captureView(""), query.Debtor, query.Id), l.timeMS
+	source := l.captureDeferred()
 	return func(history machine.HistoryReader) error {
-		err := lookup.finishLookup(history)
+		err := lookup.finishLookup(history, source)
 		if matchesQuery(query, lookup.found, timeMS) {
 			result.Obligations = []*pb.Obligation{lookup.found}
 		}
@@ -58,10 +69,15 @@ func (l *Ledger) lookUpObligations(query *pb.ObligationKeysQuery, result *pb.Led
 	for index, key := range keys {
 		lookups[index] = l.startObligationLookup(view, key.Debtor, key.Id)
 	}
+	source := l.captureDeferred()
 	return func(history machine.HistoryReader) error {
+		defer source.ReleaseView()
 		view.SetHistory(history)
 		closedKeys := map[uint64][]journal.ObligationKey{}
 		for _, lookup := range lookups {
+			if err := lookup.findDeferred(source); err != nil {
+				return err
+			}
 			if lookup.found != nil {
 				result.Obligations = append(result.Obligations, lookup.found)
 				continue
@@ -98,9 +114,9 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 	if _, err := decodePageToken(query.PageToken, &cursor, &unlistedAmount); err != nil {
 		return nil, err
 	}
-	lookup := l.startObligationLookup(l.captureView(""), query.Debtor, query.Id)
+	lookup, source := l.startObligationLookup(l.captureView(""), query.Debtor, query.Id), l.captureDeferred()
 	return func(history machine.HistoryReader) (err error) {
-		if err := lookup.finishLookup(history); err != nil || lookup.found == nil {
+		if err := lookup.finishLookup(history, source); err != nil || lookup.found == nil {
 			return err
 		}
 		if err := machine.AdmitScan(history); err != nil {

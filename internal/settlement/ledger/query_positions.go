@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -12,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/deferred"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -49,6 +51,15 @@ func (t *debtTotals) buildMessage() *pb.DebtTotals {
 // position is indexed by the side that the participant has in the obligations.
 type position [debts.SideCount]debtTotals
 
+// addDeferred takes nil for none.
+func (p *position) addDeferred(totals *deferred.Totals) {
+	for side := 0; totals != nil && side < debts.SideCount; side++ {
+		p[side].notDue.AddTotal(totals[side].Unsettled)
+		p[side].held.AddTotal(totals[side].Held)
+		p[side].count += uint64(totals[side].Count)
+	}
+}
+
 func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position {
 	message := &pb.Position{
 		Ledger: ledger, Counterparty: counterparty,
@@ -80,18 +91,20 @@ func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryR
 		return l.readCounterpartyPositions(number, query, result)
 	}
 	ledgerID := l.config.ID
-	return l.readParty(number, func(reader *debts.PartyReader) {
-		var total position
+	var total position
+	total.addDeferred(l.deferred.GetTotals(number))
+	return l.readParty(number, false, func(reader *debts.PartyReader, _ machine.HistoryReader) error {
 		for side := range debts.SideCount {
 			for source := range reader.ListObligations(side) {
 				total[side].addObligation(source)
 			}
 		}
 		result.Position = total.buildMessage(ledgerID, "")
+		return nil
 	})
 }
 
-// readCounterpartyPositions returns one page in order of name, and reads only that page's obligations.
+// readCounterpartyPositions returns one page in order of name, and reads only that page's obligations in memory.
 //
 // The page token is the preceding name, a zero byte, and the cursor of the first page. No
 // name has a zero byte, so the page starts at the first name that is not below the token.
@@ -113,20 +126,37 @@ func (l *Ledger) readCounterpartyPositions(
 		page[index].Pairs[debts.SideDebtor] = l.getDebts(number).FindPair(number, other)
 		page[index].Pairs[debts.SideCreditor] = l.getDebts(other).FindPair(other, number)
 	}
-	return l.readParty(number, func(reader *debts.PartyReader) {
+	source, hasDeferred := &deferredLookup{}, !l.deferred.GetTotals(number).IsEmpty()
+	if hasDeferred {
+		source = l.captureDeferred()
+	}
+	step := l.readParty(number, hasDeferred, func(reader *debts.PartyReader, history machine.HistoryReader) error {
+		isOnPage := map[int32]bool{}
+		for _, other := range page {
+			isOnPage[other.Number] = true
+		}
+		sums, err := source.sumByCounterparty(history, number, func(other int32) bool { return cached == nil || isOnPage[other] })
+		if err != nil {
+			return err
+		}
 		if cached == nil {
-			sorted := reader.SortCounterparties()
+			sorted := reader.SortCounterparties(slices.Collect(maps.Keys(sums)))
 			page, hasMore = selectPage(sorted, reader.GetName, token, pageSize)
 			if hasMore {
 				cache.StoreList(number, result.Cursor, sorted)
 			}
 		}
-		result.CounterpartyPositions = buildPositions(ledgerID, reader, page)
+		result.CounterpartyPositions = buildPositions(ledgerID, reader, page, sums)
 		if hasMore {
 			lastName := reader.GetName(page[len(page)-1].Number)
 			result.NextPageToken = fmt.Appendf(nil, "%s\x00%d", lastName, firstCursor)
 		}
+		return nil
 	})
+	return func(history machine.HistoryReader) error {
+		defer source.ReleaseView()
+		return step(history)
+	}
 }
 
 // selectPage returns a copy of up to pageSize elements of sorted, from firstName on.
@@ -139,9 +169,12 @@ func selectPage(
 }
 
 // buildPositions leaves out a counterparty that no longer has an open obligation.
-func buildPositions(ledgerID uint32, reader *debts.PartyReader, page []debts.Counterparty) (messages []*pb.Position) {
+func buildPositions(
+	ledgerID uint32, reader *debts.PartyReader, page []debts.Counterparty, deferredSums map[int32]*deferred.Totals,
+) (messages []*pb.Position) {
 	for _, other := range page {
 		var sum position
+		sum.addDeferred(deferredSums[other.Number])
 		for side := range debts.SideCount {
 			reader.VisitPair(other, side, sum[side].addObligation)
 		}
@@ -155,13 +188,15 @@ func buildPositions(ledgerID uint32, reader *debts.PartyReader, page []debts.Cou
 // maxInlineObligations bounds a read between two entries to a fraction of a millisecond.
 const maxInlineObligations = 1000
 
-// readParty calls read for the account with number: at once if that has few open
-// obligations, and otherwise in the returned step, on a capture of the present state.
-func (l *Ledger) readParty(number int32, read func(*debts.PartyReader)) historyStep {
+// readParty calls read for the account with number: at once if that has few open obligations, and otherwise, or
+// if needsHistory, in the returned step, on a capture of the present state. In the first case history is nil.
+func (l *Ledger) readParty(
+	number int32, needsHistory bool, read func(reader *debts.PartyReader, history machine.HistoryReader) error,
+) historyStep {
 	reader := l.debts.NewPartyReader(number, &l.accounts)
-	if !reader.HasMoreThan(maxInlineObligations) {
-		read(reader)
-		return func(machine.HistoryReader) error { return nil }
+	if !needsHistory && !reader.HasMoreThan(maxInlineObligations) {
+		err := read(reader, nil)
+		return func(machine.HistoryReader) error { return err }
 	}
 	state, pairs := l.captureOpenState(), l.debts.CapturePairs()
 	reader.UseViews(&state.obligations, pairs, state.accounts)
@@ -171,7 +206,6 @@ func (l *Ledger) readParty(number int32, read func(*debts.PartyReader)) historyS
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		read(reader)
-		return nil
+		return read(reader, history)
 	}
 }

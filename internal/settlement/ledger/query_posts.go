@@ -11,7 +11,7 @@ import (
 // checkPosts gives each post the result that a new attempt of it would have now. It checks each one by itself.
 func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) historyStep {
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
-	// unopenedIndexes lists the posts whose IDs may be those of closed obligations.
+	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
 	var unopenedIndexes []int
 	for index, message := range query.Posts {
 		post := wire.ConvertPost(message)
@@ -26,14 +26,24 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			result.PostResults[index].Error = l.checkExtension(&post.Attributes).GetError()
 		}
 		if result.PostResults[index].Error == nil && debtor != compact.None {
-			result.PostResults[index].Error = l.rejectNewDebt(post.Debtor, debtor).GetError()
+			result.PostResults[index].Error = l.rejectNewDebt(&post, debtor).GetError()
 		}
 	}
-	ledgerID := l.config.ID
+	ledgerID, lookup := l.config.ID, l.captureDeferred()
 	return func(history machine.HistoryReader) error {
+		defer lookup.ReleaseView()
 		for _, index := range unopenedIndexes {
 			post := wire.ConvertPost(query.Posts[index])
-			record, _, err := history.GetID(debts.ComputeKey(post.Debtor, post.ID))
+			key := debts.ComputeKey(post.Debtor, post.ID)
+			stored, err := lookup.FindObligation(key)
+			if err != nil {
+				return err
+			}
+			if stored != nil {
+				result.PostResults[index] = compareOpenPost(ledgerID, &post, &stored.Obligation, stored.BuildText(), lookup.getName)
+				continue
+			}
+			record, _, err := history.GetID(key)
 			if err != nil {
 				return err
 			}

@@ -68,7 +68,7 @@ func (l *Ledger) listHoldings() (holdings []string) {
 		holdings = append(holdings, fmt.Sprintf("pending_withdrawal_count=%d", count))
 	}
 	l.finishAllOperations()
-	if openCount := l.debts.GetOpenCount(); openCount > 0 {
+	if openCount := l.debts.GetOpenCount() + l.deferred.GetCount(); openCount > 0 {
 		holdings = append(holdings, fmt.Sprintf("open_obligation_count=%d", openCount))
 	}
 	if openCount, _ := l.cashLegs.trades.GetCounts(); openCount > 0 {

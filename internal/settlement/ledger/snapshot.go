@@ -40,7 +40,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 	header, peers, open := l.buildSnapshotHeader(), l.peers, l.captureOpenState()
 	view, encodeJournal := l.swaps.CaptureView(l.config.ID, open.accounts), l.journal.CaptureState()
 	laterChanges, encodeCashLegs := maps.Clone(l.laterChanges), l.captureCashLegs()
-	buckets := l.tombstones.EncodeBuckets()
+	buckets, encodeDeferred := l.tombstones.EncodeBuckets(), l.deferred.CaptureState()
 	return func(output io.Writer) error {
 		for ledger, source := range peers {
 			if source.watermarkMS != 0 || source.lossMS != 0 || len(source.reveals) > 0 {
@@ -60,6 +60,9 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		}
 		// Each view is released as early as possible, because the ledger logs its changes for an open one.
 		open.accounts.ReleaseView()
+		if encoded := encodeDeferred(); encoded != nil {
+			writer.writeBytes(field.LedgerSnapshotDeferred, encoded)
+		}
 		open.obligations.EncodeBlocks(snapshotBlockBytes, func(block []byte) {
 			writer.writeBytes(field.LedgerSnapshotObligationBlocks, block)
 		})

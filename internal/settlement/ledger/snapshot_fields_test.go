@@ -17,6 +17,7 @@ var unstoredFields = []string{
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
 	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.isActorDelegated", "Ledger.round",
+	"Ledger.requestedReleaseCount", "Table.entryReloadCount", "Table.buffers",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "Submission.IsChanged", "Submission.IsTouched",
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
@@ -43,6 +44,7 @@ var unstoredFields = []string{
 	"withdrawalTable.total", "withdrawalTable.counts",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
+	"Obligation.isReloaded", "obligationTable.reloadedOrder", "Table.count", "Table.maxDebtCount",
 	"Table.totals", "totals.overdueLegCount",
 	"cashLegState.automaticCount", "cashLegState.alwaysCount",
 	// cash_leg_test.go restarts a ledger that has trades.
@@ -58,6 +60,7 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "closed", Creditor: "bob", Amount: 5})
 	f.requireAccepted(&pb.PayObligationCommand{RequestId: "pay", Debtor: "alice", Id: "closed", Amount: 5})
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "own", Participant: "alice", SelfLocking: new(true)})
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "deferred", Creditor: "bob", Amount: 5, ValueDate: 9})
 	missed := buildLastLeg("finder/2", "x", 60)
 	f.requireAccepted(missed)
 	f.requireAccepted(&cancelCommand{

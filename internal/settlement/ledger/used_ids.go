@@ -208,7 +208,7 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 		}
 		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {
-			return l.rejectOtherDebt(command, closed)
+			return rejectOtherDebt(command, closed)
 		}
 		return rejectConflict(l.config.ID, command.Debtor, command.ID)
 	}
@@ -224,10 +224,10 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 	return addNextAttempt(result, record.Detail)
 }
 
-func (l *Ledger) rejectOtherDebt(command *wire.Post, existing *pb.Obligation) *pb.LedgerResult {
+func rejectOtherDebt(command *wire.Post, existing *pb.Obligation) *pb.LedgerResult {
 	result := newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
-		existing.Id, existing.Debtor, l.config.ID, existing.Creditor, existing.PostedAmount)
+		existing.Id, existing.Debtor, existing.Ledger, existing.Creditor, existing.PostedAmount)
 	if existing.Creditor == command.Creditor && existing.PostedAmount == command.Amount {
 		result.Error.Message += fmt.Sprintf(", but with value_date=%q, reference=%q and counterparty_id=%q",
 			existing.ValueDate, existing.Reference, existing.CounterpartyId)

@@ -95,8 +95,8 @@ func (l *Ledger) findProbedPair() int32 {
 func (l *Ledger) acceptProbedPost(write *preparedWrite, probe *debts.Probe) bool {
 	postCount := l.debts.GetEntryPostCount()
 	if probe == nil || !probe.IsPassed || l.isRetired() || l.accounts.GetAccount(probe.Parties[debts.SideDebtor]).IsSuspended() ||
-		int(probe.Answer)+postCount >= l.getMaxOpenDebts() ||
-		l.debts.GetMaxOpenCount() >= maxOpenObligations || l.invalidatedHashes.MayContain(probe.Hash) {
+		!l.hasAmpleCapacity(probe.Parties[debts.SideDebtor], int(probe.Answer)+postCount, 0) ||
+		l.invalidatedHashes.MayContain(probe.Hash) || l.findDeferredPost(write, probe.Parties[debts.SideDebtor]) != nil {
 		return false
 	}
 	if probe.MayBeUsed {

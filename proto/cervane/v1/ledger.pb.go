@@ -179,6 +179,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_Relay
 	//	*LedgerCommand_ReleaseHeld
+	//	*LedgerCommand_ReleaseDue
 	//	*LedgerCommand_Retain
 	//	*LedgerCommand_RecordDigests
 	//	*LedgerCommand_Completion
@@ -499,6 +500,15 @@ func (x *LedgerCommand) GetReleaseHeld() *ReleaseHeldCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetReleaseDue() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_ReleaseDue); ok {
+			return x.ReleaseDue
+		}
+	}
+	return 0
+}
+
 func (x *LedgerCommand) GetRetain() *RetainCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Retain); ok {
@@ -671,6 +681,11 @@ type LedgerCommand_ReleaseHeld struct {
 	ReleaseHeld *ReleaseHeldCommand `protobuf:"bytes,130,opt,name=release_held,json=releaseHeld,proto3,oneof"`
 }
 
+type LedgerCommand_ReleaseDue struct {
+	// From the ledger's own leader: makes up to this many more deferred obligations that are due nettable.
+	ReleaseDue uint32 `protobuf:"varint,320,opt,name=release_due,json=releaseDue,proto3,oneof"`
+}
+
 type LedgerCommand_Retain struct {
 	// From a coordinator.
 	Retain *RetainCommand `protobuf:"bytes,40,opt,name=retain,proto3,oneof"`
@@ -745,6 +760,8 @@ func (*LedgerCommand_Claim) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_ReleaseHeld) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_ReleaseDue) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
 
@@ -5680,10 +5697,12 @@ type LedgerStatus struct {
 	ReservedTotal       int64  `protobuf:"varint,7,opt,name=reserved_total,json=reservedTotal,proto3" json:"reserved_total,omitempty"`
 	AccountCount        uint64 `protobuf:"varint,8,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	OpenObligationCount uint64 `protobuf:"varint,9,opt,name=open_obligation_count,json=openObligationCount,proto3" json:"open_obligation_count,omitempty"`
-	QueuedLegCount      uint64 `protobuf:"varint,10,opt,name=queued_leg_count,json=queuedLegCount,proto3" json:"queued_leg_count,omitempty"`
-	ReservedLegCount    uint64 `protobuf:"varint,11,opt,name=reserved_leg_count,json=reservedLegCount,proto3" json:"reserved_leg_count,omitempty"`
-	LockedLegCount      uint64 `protobuf:"varint,12,opt,name=locked_leg_count,json=lockedLegCount,proto3" json:"locked_leg_count,omitempty"`
-	OverdueLegCount     uint64 `protobuf:"varint,13,opt,name=overdue_leg_count,json=overdueLegCount,proto3" json:"overdue_leg_count,omitempty"`
+	// Those of them that are on disk, because they are not due or await their release.
+	DeferredObligationCount uint64 `protobuf:"varint,320,opt,name=deferred_obligation_count,json=deferredObligationCount,proto3" json:"deferred_obligation_count,omitempty"`
+	QueuedLegCount          uint64 `protobuf:"varint,10,opt,name=queued_leg_count,json=queuedLegCount,proto3" json:"queued_leg_count,omitempty"`
+	ReservedLegCount        uint64 `protobuf:"varint,11,opt,name=reserved_leg_count,json=reservedLegCount,proto3" json:"reserved_leg_count,omitempty"`
+	LockedLegCount          uint64 `protobuf:"varint,12,opt,name=locked_leg_count,json=lockedLegCount,proto3" json:"locked_leg_count,omitempty"`
+	OverdueLegCount         uint64 `protobuf:"varint,13,opt,name=overdue_leg_count,json=overdueLegCount,proto3" json:"overdue_leg_count,omitempty"`
 	// Totals since genesis.
 	PostedObligationCount     uint64 `protobuf:"varint,14,opt,name=posted_obligation_count,json=postedObligationCount,proto3" json:"posted_obligation_count,omitempty"`
 	DischargedObligationCount uint64 `protobuf:"varint,15,opt,name=discharged_obligation_count,json=dischargedObligationCount,proto3" json:"discharged_obligation_count,omitempty"`
@@ -5810,6 +5829,13 @@ func (x *LedgerStatus) GetAccountCount() uint64 {
 func (x *LedgerStatus) GetOpenObligationCount() uint64 {
 	if x != nil {
 		return x.OpenObligationCount
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetDeferredObligationCount() uint64 {
+	if x != nil {
+		return x.DeferredObligationCount
 	}
 	return 0
 }
@@ -6298,7 +6324,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xa4\x12\n" +
+	"writeCount\"\xc8\x12\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6332,7 +6358,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x12D\n" +
-	"\frelease_held\x18\x82\x01 \x01(\v2\x1e.cervane.v1.ReleaseHeldCommandH\x00R\vreleaseHeld\x123\n" +
+	"\frelease_held\x18\x82\x01 \x01(\v2\x1e.cervane.v1.ReleaseHeldCommandH\x00R\vreleaseHeld\x12\"\n" +
+	"\vrelease_due\x18\xc0\x02 \x01(\rH\x00R\n" +
+	"releaseDue\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12I\n" +
 	"\x0erecord_digests\x18? \x01(\v2 .cervane.v1.RecordDigestsCommandH\x00R\rrecordDigests\x12@\n" +
 	"\n" +
@@ -6743,7 +6771,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\x12>\n" +
 	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
-	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xa4\f\n" +
+	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xe1\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6753,7 +6781,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\x12%\n" +
 	"\x0ereserved_total\x18\a \x01(\x03R\rreservedTotal\x12#\n" +
 	"\raccount_count\x18\b \x01(\x04R\faccountCount\x122\n" +
-	"\x15open_obligation_count\x18\t \x01(\x04R\x13openObligationCount\x12(\n" +
+	"\x15open_obligation_count\x18\t \x01(\x04R\x13openObligationCount\x12;\n" +
+	"\x19deferred_obligation_count\x18\xc0\x02 \x01(\x04R\x17deferredObligationCount\x12(\n" +
 	"\x10queued_leg_count\x18\n" +
 	" \x01(\x04R\x0equeuedLegCount\x12,\n" +
 	"\x12reserved_leg_count\x18\v \x01(\x04R\x10reservedLegCount\x12(\n" +
@@ -7125,6 +7154,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Claim)(nil),
 		(*LedgerCommand_Relay)(nil),
 		(*LedgerCommand_ReleaseHeld)(nil),
+		(*LedgerCommand_ReleaseDue)(nil),
 		(*LedgerCommand_Retain)(nil),
 		(*LedgerCommand_RecordDigests)(nil),
 		(*LedgerCommand_Completion)(nil),

@@ -33,7 +33,9 @@ type LedgerSnapshot struct {
 	Submissions      []*SubmissionRecord `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	TombstoneBuckets []*TombstoneBucket  `protobuf:"bytes,5,rep,name=tombstone_buckets,json=tombstoneBuckets,proto3" json:"tombstone_buckets,omitempty"`
 	// The account names of the journal, and the parts of its indexes that are not in history yet.
-	Journal       []byte `protobuf:"bytes,6,opt,name=journal,proto3" json:"journal,omitempty"`
+	Journal []byte `protobuf:"bytes,6,opt,name=journal,proto3" json:"journal,omitempty"`
+	// The totals of the deferred obligations, which follow the accounts. Package deferred has the layout.
+	Deferred      []byte `protobuf:"bytes,320,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *LedgerSnapshot) GetTombstoneBuckets() []*TombstoneBucket {
 func (x *LedgerSnapshot) GetJournal() []byte {
 	if x != nil {
 		return x.Journal
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetDeferred() []byte {
+	if x != nil {
+		return x.Deferred
 	}
 	return nil
 }
@@ -657,14 +666,15 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/moves.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/moves.proto\x1a\x16cervane/v1/types.proto\"\xe9\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xfa\a\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xfa\a\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +

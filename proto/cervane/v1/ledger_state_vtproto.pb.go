@@ -49,6 +49,15 @@ func (m *LedgerSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Deferred) > 0 {
+		i -= len(m.Deferred)
+		copy(dAtA[i:], m.Deferred)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Deferred)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Journal) > 0 {
 		i -= len(m.Journal)
 		copy(dAtA[i:], m.Journal)
@@ -687,6 +696,10 @@ func (m *LedgerSnapshot) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Deferred)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1121,6 +1134,40 @@ func (m *LedgerSnapshot) UnmarshalVT(dAtA []byte) error {
 			m.Journal = append(m.Journal[:0], dAtA[iNdEx:postIndex]...)
 			if m.Journal == nil {
 				m.Journal = []byte{}
+			}
+			iNdEx = postIndex
+		case 320:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Deferred = append(m.Deferred[:0], dAtA[iNdEx:postIndex]...)
+			if m.Deferred == nil {
+				m.Deferred = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -870,6 +870,20 @@ func (m *LedgerCommand_ConfirmObligation) MarshalToSizedBufferVT(dAtA []byte) (i
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LedgerCommand_ReleaseDue) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LedgerCommand_ReleaseDue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseDue))
+	i--
+	dAtA[i] = 0x14
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *Reapplication) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5591,6 +5605,13 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredObligationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredObligationCount))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MissedDeadlineCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedDeadlineCount))
 		i--
@@ -6594,6 +6615,15 @@ func (m *LedgerCommand_ConfirmObligation) SizeVT() (n int) {
 		l = m.ConfirmObligation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *LedgerCommand_ReleaseDue) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseDue))
 	return n
 }
 func (m *Reapplication) SizeVT() (n int) {
@@ -8693,6 +8723,9 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	if m.MissedDeadlineCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedDeadlineCount))
 	}
+	if m.DeferredObligationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredObligationCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10542,6 +10575,26 @@ func (m *LedgerCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &LedgerCommand_ConfirmObligation{ConfirmObligation: v}
 			}
 			iNdEx = postIndex
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseDue", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &LedgerCommand_ReleaseDue{ReleaseDue: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22758,6 +22811,25 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedDeadlineCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredObligationCount", wireType)
+			}
+			m.DeferredObligationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredObligationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,6 +63,8 @@ const (
 	ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED ErrorCode = 24
 	// The creditor holds the obligation, so only an operator may write off any of it.
 	ErrorCode_ERROR_CODE_DISPUTED ErrorCode = 25
+	// The ledger or the debtor has its maximum of open obligations or of accounts. The message says which.
+	ErrorCode_ERROR_CODE_LIMIT_REACHED ErrorCode = 32
 	// The write awaits a second operator. Once that has decided, a repetition gets the write's verdict.
 	ErrorCode_ERROR_CODE_APPROVAL_PENDING ErrorCode = 26
 	// The withdrawal or the approval has had the opposite decision.
@@ -102,6 +104,7 @@ var (
 		23: "ERROR_CODE_INTERNAL",
 		24: "ERROR_CODE_PAYMENTS_SUSPENDED",
 		25: "ERROR_CODE_DISPUTED",
+		32: "ERROR_CODE_LIMIT_REACHED",
 		26: "ERROR_CODE_APPROVAL_PENDING",
 		27: "ERROR_CODE_ALREADY_DECIDED",
 		40: "ERROR_CODE_CONFIRMED",
@@ -134,6 +137,7 @@ var (
 		"ERROR_CODE_INTERNAL":           23,
 		"ERROR_CODE_PAYMENTS_SUSPENDED": 24,
 		"ERROR_CODE_DISPUTED":           25,
+		"ERROR_CODE_LIMIT_REACHED":      32,
 		"ERROR_CODE_APPROVAL_PENDING":   26,
 		"ERROR_CODE_ALREADY_DECIDED":    27,
 		"ERROR_CODE_CONFIRMED":          40,
@@ -2758,7 +2762,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x05Actor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role*\x99\a\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role*\xb7\a\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1d\n" +
@@ -2786,7 +2790,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x1cERROR_CODE_CURRENCY_MISMATCH\x10\x16\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\x17\x12!\n" +
 	"\x1dERROR_CODE_PAYMENTS_SUSPENDED\x10\x18\x12\x17\n" +
-	"\x13ERROR_CODE_DISPUTED\x10\x19\x12\x1f\n" +
+	"\x13ERROR_CODE_DISPUTED\x10\x19\x12\x1c\n" +
+	"\x18ERROR_CODE_LIMIT_REACHED\x10 \x12\x1f\n" +
 	"\x1bERROR_CODE_APPROVAL_PENDING\x10\x1a\x12\x1e\n" +
 	"\x1aERROR_CODE_ALREADY_DECIDED\x10\x1b\x12\x18\n" +
 	"\x14ERROR_CODE_CONFIRMED\x10(\x12\x1d\n" +

@@ -112,7 +112,7 @@ func (v *rowView) GetRow(key machine.RowKey) (found machine.Row, err error) {
 	v.history.mutex.RUnlock()
 	err = v.visitExisting(sources, key, func(row *machine.Row) bool {
 		found = machine.Row{Key: key, ExpiryMS: row.ExpiryMS, Value: bytes.Clone(row.Value)}
-		return false
+		return true
 	})
 	return found, err
 }

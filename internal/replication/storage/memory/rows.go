@@ -30,7 +30,7 @@ func (h *History) GetRows() machine.RowStore { return h.rows }
 func (s *rowStore) GetRow(key machine.RowKey) (found machine.Row, err error) {
 	err = s.ScanRows(key, key, func(row *machine.Row) bool {
 		found = machine.Row{Key: key, ExpiryMS: row.ExpiryMS, Value: bytes.Clone(row.Value)}
-		return false
+		return true
 	})
 	return found, err
 }

@@ -111,6 +111,9 @@ func (t *Table) CaptureView() View {
 	return View{records: t.records.Capture(), names: new(t.names.set.StringList), settings: t.settings}
 }
 
+// CaptureNames returns the names so far, which any goroutine may read.
+func (t *Table) CaptureNames() compact.StringList { return t.names.set.StringList }
+
 // GetName is Table.GetName.
 func (v View) GetName(number int32) string { return v.names.GetView(number) }
 

@@ -18,8 +18,8 @@ type Counterparty struct {
 	Pairs [SideCount]int32
 }
 
-// SortCounterparties returns the account's counterparties in order of name.
-func (r *PartyReader) SortCounterparties() []Counterparty {
+// SortCounterparties returns the account's counterparties, and others, in order of name.
+func (r *PartyReader) SortCounterparties(others []int32) []Counterparty {
 	type namedPair struct {
 		name          string
 		number, index int32
@@ -36,6 +36,9 @@ func (r *PartyReader) SortCounterparties() []Counterparty {
 			}
 		}
 	}
+	for _, number := range others {
+		pairs = append(pairs, namedPair{name: r.accounts.GetName(number), number: number, index: compact.None})
+	}
 	slices.SortFunc(pairs, func(left, right namedPair) int { return strings.Compare(left.name, right.name) })
 	sorted := make([]Counterparty, 0, len(pairs))
 	for _, source := range pairs {
@@ -44,7 +47,9 @@ func (r *PartyReader) SortCounterparties() []Counterparty {
 				Number: source.number, Pairs: [SideCount]int32{compact.None, compact.None},
 			})
 		}
-		sorted[len(sorted)-1].Pairs[source.side] = source.index
+		if source.index != compact.None {
+			sorted[len(sorted)-1].Pairs[source.side] = source.index
+		}
 	}
 	return sorted
 }

@@ -44,17 +44,26 @@ func (t *obligationTable) findDueTimer(timeMS int64) *timers.Timer {
 // TakeDueObligation returns the earliest obligation that is due at timeMS and has FlagNotDue, which the caller clears.
 // No partition may have a task.
 func (t *Table) TakeDueObligation(timeMS int64) (due Ref, isFound bool) {
-	var earliest *timers.Timer
-	for number := range t.partitions {
-		candidate := t.partitions[number].obligations.findDueTimer(timeMS)
-		if candidate != nil && (earliest == nil || candidate.IsBefore(earliest)) {
-			earliest, due.partition = candidate, &t.partitions[number]
+	due, _, isFound = t.takeEarliestTimer(timeMS)
+	return due, isFound
+}
+
+// takeEarliestTimer removes the earliest current timer up to timeMS, and the outdated ones before it.
+func (t *Table) takeEarliestTimer(timeMS int64) (source Ref, dueAtMS int64, isFound bool) {
+	for {
+		var earliest *timers.Timer
+		for number := range t.partitions {
+			if heap := t.partitions[number].obligations.dueTimers; len(heap) > 0 && (earliest == nil || heap[0].IsBefore(earliest)) {
+				earliest, source.partition = &heap[0], &t.partitions[number]
+			}
+		}
+		if earliest == nil || earliest.AtMS > timeMS {
+			return Ref{}, 0, false
+		}
+		if taken := source.partition.obligations.dueTimers.PopTimer(); source.partition.obligations.isCurrent(taken) {
+			return Ref{source.partition, taken.Index}, taken.AtMS, true
 		}
 	}
-	if earliest != nil {
-		due.index = due.partition.obligations.dueTimers.PopTimer().Index
-	}
-	return due, earliest != nil
 }
 
 // HasUnmarkedDue reports whether TakeDueObligation would find an obligation.

@@ -28,7 +28,7 @@ type Loader struct {
 	accounts     *accounts.Table
 	lastSequence uint64
 	// unstored has unstoredCount obligations, by partition, that the table still lacks.
-	unstored      [PartitionCount][]loadedObligation
+	unstored      [PartitionCount][]Stored
 	unstoredCount int
 }
 
@@ -38,8 +38,8 @@ func (t *Table) NewLoader(accountTable *accounts.Table, postedCount, dischargedC
 	return &Loader{table: t, accounts: accountTable}
 }
 
-// loadedObligation is an obligation whose text is not stored yet.
-type loadedObligation struct {
+// Stored is an open obligation outside any table. It has no text.
+type Stored struct {
 	Obligation
 	id         string
 	attributes []byte
@@ -52,7 +52,7 @@ type loadedObligation struct {
 // LoadObligation adds the next open obligation, which has no attributes and no hold.
 // lastPaymentCursor is 0 if the journal has no payment of it.
 func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
-	loaded := loadedObligation{id: message.Id, Obligation: Obligation{
+	loaded := Stored{id: message.Id, Obligation: Obligation{
 		debtor: d.accounts.FindNumber(message.Debtor), creditor: d.accounts.FindNumber(message.Creditor),
 		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
 		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
@@ -64,7 +64,7 @@ func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64
 	return d.addObligation(&loaded)
 }
 
-func (d *Loader) addObligation(loaded *loadedObligation) error {
+func (d *Loader) addObligation(loaded *Stored) error {
 	if err := d.checkNextObligation(loaded); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (d *Loader) StoreObligations() {
 		if len(list) > 0 {
 			storing.Go(func() {
 				for chunk := range slices.Chunk(list, loadedChunkSize) {
-					d.table.partitions[number].storeLoaded(chunk, d.accounts)
+					d.table.partitions[number].storeLoaded(chunk, d.accounts, nil)
 				}
 			})
 		}
@@ -94,7 +94,8 @@ func (d *Loader) StoreObligations() {
 	d.unstoredCount = 0
 }
 
-func (d *Partition) storeLoaded(obligations []loadedObligation, accountTable *accounts.Table) {
+// storeLoaded adds a record without an action to output for each of obligations, unless output is nil.
+func (d *Partition) storeLoaded(obligations []Stored, accountTable *accounts.Table, output *Output) {
 	for index := range obligations {
 		loaded := &obligations[index]
 		loaded.debtorName, loaded.creditorName = accountTable.GetName(loaded.debtor), accountTable.GetName(loaded.creditor)
@@ -119,11 +120,15 @@ func (d *Partition) storeLoaded(obligations []loadedObligation, accountTable *ac
 	d.runPrefetched(len(obligations), startGroup, func(position int) {
 		loaded := &obligations[position]
 		index := d.obligations.records.Add(loaded.Obligation)
-		d.storeObligation(index, &loaded.key, loaded.id, loaded.idHash, loaded.attributes)
+		nettableChange := d.storeObligation(index, &loaded.key, loaded.id, loaded.idHash, loaded.attributes)
+		if output != nil {
+			d.output = output
+			d.addChange(d.obligations.records.Get(index), &Change{}, nettableChange)
+		}
 	})
 }
 
-func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
+func (d *Loader) checkNextObligation(loaded *Stored) error {
 	switch accountCount := uint32(d.accounts.GetCount()); {
 	case max(uint32(loaded.debtor), uint32(loaded.creditor)) >= accountCount || loaded.debtor == loaded.creditor:
 		return fmt.Errorf("obligation id=%q has debtor=%d and creditor=%d, expected two of %d accounts",
@@ -140,32 +145,38 @@ func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
 func (d *Loader) LoadObligations(block []byte) error {
 	fields := flat.Decoder{Data: block}
 	for previous := (Obligation{}); fields.HasMore(); {
-		flags := fields.ReadUint()
-		loaded := Obligation{
-			flags:    Flags(flags >> 1),
-			sequence: previous.sequence + fields.ReadUint(), postedAtMS: previous.postedAtMS + fields.ReadInt(),
-			debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
-		}
-		idLength, attributesLength := uint8(fields.ReadUint()), min(fields.ReadUint(), compact.MaxTextBytes/2)
-		loaded.amount = loaded.postedAmount
-		if flags&1 == 0 {
-			loaded.amount, loaded.pending, loaded.settled = fields.ReadInt(), fields.ReadInt(), fields.ReadInt()
-			loaded.cancelled, loaded.lastPaymentCursor = fields.ReadInt(), fields.ReadUint()
-		}
-		id, attributes := compact.AliasString(fields.ReadFixed(uint64(idLength))), fields.ReadFixed(attributesLength)
+		loaded := readObligation(&fields, &previous)
 		if fields.IsMalformed() {
 			return errors.New("a block ends within an obligation")
 		}
-		if err := d.addObligation(&loadedObligation{Obligation: loaded, id: id, attributes: attributes}); err != nil {
+		if err := d.addObligation(&loaded); err != nil {
 			return err
 		}
-		previous = loaded
+		previous = loaded.Obligation
 	}
 	return nil
 }
 
+// readObligation is the inverse of appendObligation. The result aliases fields.
+func readObligation(fields *flat.Decoder, previous *Obligation) Stored {
+	flags := fields.ReadUint()
+	loaded := Obligation{
+		flags:    Flags(flags >> 1),
+		sequence: previous.sequence + fields.ReadUint(), postedAtMS: previous.postedAtMS + fields.ReadInt(),
+		debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
+	}
+	idLength, attributesLength := uint8(fields.ReadUint()), min(fields.ReadUint(), compact.MaxTextBytes/2)
+	loaded.amount, loaded.idLength = loaded.postedAmount, idLength
+	if flags&1 == 0 {
+		loaded.amount, loaded.pending, loaded.settled = fields.ReadInt(), fields.ReadInt(), fields.ReadInt()
+		loaded.cancelled, loaded.lastPaymentCursor = fields.ReadInt(), fields.ReadUint()
+	}
+	id, attributes := compact.AliasString(fields.ReadFixed(uint64(idLength))), fields.ReadFixed(attributesLength)
+	return Stored{Obligation: loaded, id: id, attributes: attributes}
+}
+
 // appendObligation encodes source as uvarints, some of them relative to the previous
-// obligation of the block, and then its text without the key. See Loader.LoadObligations.
+// obligation of the block, and then its text without the key.
 func appendObligation(block []byte, source, previous *Obligation, text []byte) []byte {
 	isAsPosted := source.amount == source.postedAmount && source.pending|source.settled|source.cancelled == 0 &&
 		source.lastPaymentCursor == 0

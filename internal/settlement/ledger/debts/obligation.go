@@ -30,6 +30,8 @@ type Obligation struct {
 	flags    Flags
 	// isUrgent repeats a field of the text.
 	isUrgent bool
+	// isReloaded is true if the obligation is in obligationTable.reloadedOrder instead of its order.
+	isReloaded bool
 }
 
 // Flags is a bit set of the conditions that keep new legs from an obligation.

@@ -1,6 +1,8 @@
 package debts
 
 import (
+	"github.com/google/btree"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/ledger/timers"
 )
@@ -12,6 +14,9 @@ const orderStepsPerClosing = 4
 // prefetchBatchSize records are loaded together by a scan. They fit the first-level cache.
 const prefetchBatchSize = 32
 
+// orderTreeDegree gives a node of reloadedOrder up to 1 KiB of entries.
+const orderTreeDegree = 32
+
 // obligationTable holds the open obligations of one partition.
 type obligationTable struct {
 	records compact.SharedSlab[Obligation]
@@ -20,6 +25,8 @@ type obligationTable struct {
 	// order is ascending, apart from gap. Up to about half of its entries are of closed obligations.
 	order compact.SharedArray[orderEntry]
 	gap   orderGap
+	// reloadedOrder has exactly the obligations that have returned from disk, whose sequences are not the latest. It may be nil.
+	reloadedOrder *btree.BTreeG[orderEntry]
 	// dueTimers has a timer for each obligation with FlagNotDue, and others that are outdated.
 	dueTimers timers.Heap
 	// deadlineTimers has a timer for each obligation that has yet to miss its deadline, and others that are outdated.
@@ -44,6 +51,23 @@ type orderEntry struct {
 
 // orderGap is the unused range [start, end) that a compaction moves through the order. It is zero between them.
 type orderGap struct{ start, end int32 }
+
+// hasOrderEntry reports whether an entry with sequence, of reloadedOrder if isReloaded, is that of o and not of an earlier
+// record at its index.
+func (o *Obligation) hasOrderEntry(sequence uint64, isReloaded bool) bool {
+	return o.sequence == sequence && o.isReloaded == isReloaded
+}
+
+func (t *obligationTable) addOrderEntry(added orderEntry, isReloaded bool) {
+	if !isReloaded {
+		t.order.Append(added)
+		return
+	}
+	if t.reloadedOrder == nil {
+		t.reloadedOrder = btree.NewG(orderTreeDegree, func(left, right orderEntry) bool { return left.sequence < right.sequence })
+	}
+	t.reloadedOrder.ReplaceOrInsert(added)
+}
 
 func hashObligation(debtor int32, id string) uint64 {
 	return CombineIDHash(debtor, compact.HashString(id))
@@ -76,7 +100,7 @@ func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Pref
 		}
 		prefetcher.Flush()
 		for ; t.gap.end < batchEnd; t.gap.end++ {
-			if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).sequence == entry.sequence {
+			if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).hasOrderEntry(entry.sequence, false) {
 				*t.order.Modify(t.gap.start) = entry
 				t.gap.start++
 			}

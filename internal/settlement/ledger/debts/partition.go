@@ -60,6 +60,9 @@ func (d *Partition) HasOpenDebts(debtor, count int32) bool {
 	return excess >= 0
 }
 
+// GetDebtCountBound also counts the obligations of debtor that the current entry has closed.
+func (d *Partition) GetDebtCountBound(debtor int32) int { return int(d.getDebtor(debtor).debtCount) }
+
 // PreparedPost is a valid post with what any goroutine can compute for it.
 type PreparedPost struct {
 	wire.Write
@@ -90,8 +93,8 @@ func (d *Partition) AddPosted(write *PreparedPost, sequence uint64, timeMS int64
 	d.addChange(added, &Change{Action: pb.ObligationAction_OBLIGATION_ACTION_POSTED}, nettableChange)
 }
 
-// storeObligation gives a new record its text, and links it. Its sequence must be the greatest so far. It returns the
-// change of its pair's nettable amount.
+// storeObligation gives a new record its text, and links it. Its sequence must be the greatest so far, unless it
+// isReloaded. It returns the change of its pair's nettable amount.
 func (d *Partition) storeObligation(
 	index int32, key *machine.IDKey, id string, idHash uint64, attributes []byte,
 ) (nettableChange int64) {
@@ -104,8 +107,7 @@ func (d *Partition) storeObligation(
 	copy(text[idOffset+len(id):], attributes)
 	added.idLength = uint8(len(id))
 	t.index.Insert(CombineIDHash(added.debtor, idHash), index)
-	_, entry := t.order.Extend()
-	entry.sequence, entry.index, entry.hints = added.sequence, index, buildHints(added.debtor, added.creditor, idHash)
+	t.addOrderEntry(orderEntry{added.sequence, index, buildHints(added.debtor, added.creditor, idHash)}, added.isReloaded)
 	t.openCount++
 	if len(attributes) > 0 {
 		t.indexExtension(index, attributes)
@@ -142,16 +144,24 @@ func (d *Partition) updateObligation(index, pairIndex int32, nettableBefore int6
 		t.updatePair(owner, index, nettableBefore)
 		return
 	}
-	t.detachFromPair(owner, index, nettableBefore)
-	target.flags |= FlagClosed
-	t.openCount--
-	text := t.texts.Get(target.text)
-	hash := hashObligation(target.debtor, target.GetID(text))
-	t.closed = append(t.closed, closedObligation{index: index, pair: pairIndex, hash: hash})
-	d.prefetchRemoval(hash, owner)
+	text := d.detachObligation(index, pairIndex, nettableBefore, owner)
 	used := compact.ExtendList(&d.output.ClosedIDs)
 	used.Key, used.DebtDigest, used.State = machine.IDKey(text), target.debtDigest, target.GetClosedState()
 	used.Creditor, used.IsCancelRequested = target.creditor, target.HasFlag(FlagCancelRequested)
+}
+
+// detachObligation leaves a writable record for RemoveClosedObligations, and returns its text.
+func (d *Partition) detachObligation(index, pairIndex int32, nettableBefore int64, owner *Pair) (text []byte) {
+	t := &d.obligations
+	target := t.records.Get(index)
+	t.detachFromPair(owner, index, nettableBefore)
+	target.flags |= FlagClosed
+	t.openCount--
+	text = t.texts.Get(target.text)
+	hash := hashObligation(target.debtor, target.GetID(text))
+	t.closed = append(t.closed, closedObligation{index: index, pair: pairIndex, hash: hash})
+	d.prefetchRemoval(hash, owner)
+	return text
 }
 
 // RemoveClosedObligations frees the records of the closed obligations, and their pairs if those are empty. No queued
@@ -170,6 +180,9 @@ func (d *Partition) RemoveClosedObligations() {
 		t.index.Remove(closed.hash, closed.index)
 		removed := t.records.Get(closed.index)
 		d.getDebtor(removed.debtor).debtCount--
+		if removed.isReloaded {
+			t.reloadedOrder.Delete(orderEntry{sequence: removed.sequence})
+		}
 		t.texts.Remove(removed.text)
 		t.records.Remove(closed.index)
 		d.removePairIfEmpty(closed.pair)

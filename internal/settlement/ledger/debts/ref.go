@@ -55,6 +55,8 @@ type Change struct {
 	ValueDate              uint32
 	DueAtMS                int64
 	SetFlags, ClearedFlags Flags
+	// NeedsRecord gives a change without an Action a record even if the pair's nettable amount stays.
+	NeedsRecord bool
 	// Extension replaces that of the obligation.
 	Extension wire.Extension
 }
@@ -79,7 +81,7 @@ func (r Ref) ApplyChange(change *Change, timeMS int64, cursor uint64) (hasRecord
 	}
 	d.updateObligation(r.index, pairIndex, nettableBefore)
 	nettableChange := owner.GetNettableAmount() - pairBefore
-	if change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED && nettableChange == 0 {
+	if change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED && nettableChange == 0 && !change.NeedsRecord {
 		return false
 	}
 	d.addChange(target, change, nettableChange)

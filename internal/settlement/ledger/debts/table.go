@@ -1,4 +1,4 @@
-// Package debts holds the open obligations of one ledger, indexed by ID, by pair of accounts and by due time.
+// Package debts holds the open obligations in one ledger's memory, indexed by ID, by pair of accounts and by due time.
 // It decides nothing: package ledger has the rules, and changes an obligation through Partition.AddPosted,
 // Ref.ApplyChange and Partition.MoveParts. Each of them adds what the journal and history need to an Output.
 //
@@ -13,12 +13,14 @@ const PartitionCount = 4
 // GetPartitionNumber also takes compact.None.
 func GetPartitionNumber(debtor int32) int { return int(uint32(debtor) % PartitionCount) }
 
-// Table holds every open obligation.
+// Table holds every open obligation that is in memory.
 type Table struct {
 	partitions [PartitionCount]Partition
 	// lastSequence is that of the last post. entrySequence and entryOpenCount are from before the current entry.
 	lastSequence, entrySequence uint64
 	entryOpenCount              int
+	// entryReloadCount obligations have returned from disk during the current entry.
+	entryReloadCount int
 	// counterpartyLists is nil until a query needs it.
 	counterpartyLists *CounterpartyCache
 }
@@ -45,11 +47,13 @@ func (t *Table) GetOpenCount() int {
 
 // ResetEntryCounts precedes each entry.
 func (t *Table) ResetEntryCounts() {
-	t.entrySequence, t.entryOpenCount = t.lastSequence, t.GetOpenCount()
+	t.entrySequence, t.entryOpenCount, t.entryReloadCount = t.lastSequence, t.GetOpenCount(), 0
 }
 
 // GetEntryPostCount bounds the growth of any count of open obligations during the current entry.
-func (t *Table) GetEntryPostCount() int { return int(t.lastSequence - t.entrySequence) }
+func (t *Table) GetEntryPostCount() int {
+	return int(t.lastSequence-t.entrySequence) + t.entryReloadCount
+}
 
 // GetMaxOpenCount bounds the number of open obligations. It awaits no partition, so those that the current entry has
 // closed still count.

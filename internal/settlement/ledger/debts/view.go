@@ -5,6 +5,8 @@ import (
 	"math"
 	"sort"
 
+	"github.com/google/btree"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/journal"
 )
@@ -38,6 +40,11 @@ func NewFilter(party int32, id string) Filter {
 	return filter
 }
 
+func (f Filter) isPassedBy(entry orderEntry) bool {
+	difference := entry.hints ^ f.hints
+	return min(difference&f.debtorMask, difference&f.creditorMask) == 0
+}
+
 // View is the obligations of a Table as they were between two entries.
 type View [PartitionCount]partitionView
 
@@ -46,6 +53,8 @@ type partitionView struct {
 	texts   compact.TextView
 	order   *compact.View[orderEntry]
 	gap     orderGap
+	// reloadedOrder is nil if it would be empty.
+	reloadedOrder *btree.BTreeG[orderEntry]
 }
 
 // CaptureView copies no record. The caller calls ReleaseViews.
@@ -55,6 +64,9 @@ func (t *Table) CaptureView() (view View) {
 		view[number] = partitionView{
 			records: source.records.Capture(), texts: source.texts.Capture(), order: source.order.Capture(),
 			gap: source.gap,
+		}
+		if source.reloadedOrder != nil && source.reloadedOrder.Len() > 0 {
+			view[number].reloadedOrder = source.reloadedOrder.Clone()
 		}
 	}
 	return view
@@ -81,11 +93,16 @@ func (v *partitionView) loadRun(position int, buffer []orderEntry) []orderEntry 
 // the next.
 func (v *View) ListFrom(firstSequence uint64, filter Filter) iter.Seq[*Obligation] {
 	return func(yield func(*Obligation) bool) {
-		var scans [PartitionCount]*partitionScan
-		var sequences [PartitionCount]uint64
-		for number := range scans {
-			scans[number] = v[number].startScan(firstSequence, filter)
-			sequences[number] = scans[number].advance()
+		var scans []*partitionScan
+		for number := range v {
+			scans = append(scans, v[number].startScan(firstSequence, filter))
+			if v[number].reloadedOrder != nil {
+				scans = append(scans, &partitionScan{view: &v[number], filter: filter, isReloaded: true, nextSequence: firstSequence})
+			}
+		}
+		sequences := make([]uint64, len(scans))
+		for number, scan := range scans {
+			sequences[number] = scan.advance()
 		}
 		for {
 			oldest := 0
@@ -109,6 +126,9 @@ type partitionScan struct {
 	filter Filter
 	// position is that of the order's first entry after the batch, and count the number of its entries.
 	position, count int
+	// If isReloaded, the scan reads reloadedOrder instead, from nextSequence on. That is math.MaxUint64 at its end.
+	isReloaded   bool
+	nextSequence uint64
 	// The batch has entries of the order, and a copy of the record at each index. An entry whose record has another
 	// sequence is of a closed obligation. offset selects the current one.
 	sequences  []uint64
@@ -131,13 +151,17 @@ func (v *partitionView) startScan(firstSequence uint64, filter Filter) *partitio
 func (s *partitionScan) advance() uint64 {
 	for s.offset++; ; s.offset++ {
 		for s.offset >= len(s.sequences) {
-			if s.position >= s.count {
+			switch {
+			case s.isReloaded && s.nextSequence != math.MaxUint64:
+				s.selectReloadedBatch()
+			case s.position < s.count:
+				s.selectBatch()
+			default:
 				return math.MaxUint64
 			}
-			s.selectBatch()
 			s.loadBatch()
 		}
-		if sequence := s.sequences[s.offset]; s.records[s.offset].sequence == sequence {
+		if sequence := s.sequences[s.offset]; s.records[s.offset].hasOrderEntry(sequence, s.isReloaded) {
 			return sequence
 		}
 	}
@@ -149,13 +173,27 @@ func (s *partitionScan) selectBatch() {
 	for filter := s.filter; s.position < s.count && len(s.indexes) < prefetchBatchSize; {
 		run := s.view.loadRun(s.position, buffer[:])
 		for _, entry := range run {
-			difference := entry.hints ^ filter.hints
-			if min(difference&filter.debtorMask, difference&filter.creditorMask) == 0 {
+			if filter.isPassedBy(entry) {
 				s.sequences, s.indexes = append(s.sequences, entry.sequence), append(s.indexes, entry.index)
 			}
 		}
 		s.position += len(run)
 	}
+}
+
+func (s *partitionScan) selectReloadedBatch() {
+	first := orderEntry{sequence: s.nextSequence}
+	s.sequences, s.indexes, s.offset, s.nextSequence = s.sequences[:0], s.indexes[:0], 0, math.MaxUint64
+	s.view.reloadedOrder.AscendGreaterOrEqual(first, func(entry orderEntry) bool {
+		if len(s.indexes) == orderRunSize {
+			s.nextSequence = entry.sequence
+			return false
+		}
+		if s.filter.isPassedBy(entry) {
+			s.sequences, s.indexes = append(s.sequences, entry.sequence), append(s.indexes, entry.index)
+		}
+		return true
+	})
 }
 
 // loadBatch fills records, and prefetches the texts of the open ones.

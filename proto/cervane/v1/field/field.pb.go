@@ -135,6 +135,7 @@ const (
 	LedgerSnapshotSubmissions      = 4
 	LedgerSnapshotTombstoneBuckets = 5
 	LedgerSnapshotJournal          = 6
+	LedgerSnapshotDeferred         = 320
 )
 
 // The fields of Leg.

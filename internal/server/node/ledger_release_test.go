@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/settlement/ledger"
+)
+
+func TestReleaseTakesTheSpareTimeOfTheApplyLoop(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		otherShare         float64
+		debtCost           time.Duration
+		minCount, maxCount int
+	}{
+		{0, time.Microsecond, ledger.MaxReleaseCount, ledger.MaxReleaseCount},
+		{0.2, 2 * time.Microsecond, 7000, 11_000},
+		{0, 20 * time.Microsecond, 1000, 2500},
+		{0.9, time.Microsecond, 0, 0},
+	} {
+		var pacer releasePacer
+		var now, busyTime time.Duration
+		for interval, count := 0, 0; interval < 200; interval++ {
+			now += releaseInterval
+			busyTime += time.Duration(testCase.otherShare*float64(releaseInterval)) + time.Duration(count)*testCase.debtCost
+			count = pacer.getNextCount(now, busyTime, true)
+			if interval >= 40 && (count < testCase.minCount || count > testCase.maxCount) {
+				t.Fatalf("%+v: interval=%d has count=%d", testCase, interval, count)
+			}
+		}
+		if count := pacer.getNextCount(now+releaseInterval, busyTime, false); count != 0 {
+			t.Errorf("count=%d without a backlog, expected 0", count)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/deferred"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// From machine.VersionDeferredDebts on, an obligation that is not due is in memory only during an entry that posts or
+// changes it, or while a leg holds a part of it. The end of each entry defers such obligations to disk, and releases
+// those whose due time has come. So every rule sees an obligation in memory. See journal/decisions/deferred-debts.md.
+const (
+	// In each releaseIntervalMS, the ledger releases releaseStepCount obligations by itself. Its leader asks for more
+	// while the apply loop has time, with a command for up to MaxReleaseCount.
+	releaseIntervalMS = 50
+	releaseStepCount  = 1000
+	MaxReleaseCount   = 25_000
+	// In each such interval it also defers deferralStepCount obligations beyond those of the entry, which moves out
+	// what earlier versions have left in memory.
+	deferralStepCount = 2500
+	// maxStepCount covers the interval of an idle ledger's entries.
+	maxStepCount = 4
+	// minDeferralCount covers the postponements of an entry that begins no interval.
+	minDeferralCount = 256
+	// maxReleasedCount obligations in memory suspend the release, which leaves capacity for posts that are due.
+	maxReleasedCount = maxOpenObligations / 10 * 9
+)
+
+// AttachRows implements machine.RowUser.
+func (l *Ledger) AttachRows(rows machine.RowStore) { l.deferred.AttachRows(rows) }
+
+// HasReleaseBacklog reports whether a deferred obligation is due, and memory has capacity for it.
+func (l *Ledger) HasReleaseBacklog() bool {
+	return l.deferred.MayHaveDue(l.timeMS) && l.debts.GetOpenCount() < maxReleasedCount
+}
+
+// EncodeReleaseRequest returns the request with which a leader that HasReleaseBacklog releases count obligations.
+func EncodeReleaseRequest(count int) []byte {
+	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ReleaseDue{ReleaseDue: uint32(count)}}
+	return pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})
+}
+
+// requestRelease executes pb.LedgerCommand.release_due. Several in one entry mean that the ledger is behind, so they
+// count as one.
+func (l *Ledger) requestRelease(count int) *pb.LedgerResult {
+	l.requestedReleaseCount = max(l.requestedReleaseCount, min(count, MaxReleaseCount))
+	return accepted
+}
+
+// awaitsRelease reports whether an obligation that is due is not nettable yet, and will be after further entries.
+func (l *Ledger) awaitsRelease() bool {
+	return l.getAllDebts().HasUnmarkedDue(l.timeMS) || l.HasReleaseBacklog()
+}
+
+// exchangeDeferredDebts runs at the end of an entry, without workers. previousTimeMS is the time of the entry before.
+func (l *Ledger) exchangeDeferredDebts(previousTimeMS int64) {
+	if l.version < machine.VersionDeferredDebts {
+		return
+	}
+	stepCount := int(min(l.timeMS/releaseIntervalMS-previousTimeMS/releaseIntervalMS, maxStepCount))
+	l.deferObligations(l.debts.GetEntryPostCount() + minDeferralCount + stepCount*deferralStepCount)
+	if l.round.date != 0 {
+		// A close waits for the release, and its next round waits for this one.
+		l.requestRelease(initialRoundDebtCount)
+	}
+	if !l.deferred.MayHaveDue(previousTimeMS) {
+		stepCount = max(stepCount, 1)
+	}
+	l.releaseObligations(stepCount*releaseStepCount + l.requestedReleaseCount)
+	l.requestedReleaseCount = 0
+	l.finishStep()
+	l.removeClosedObligations()
+}
+
+// deferObligations moves up to maxCount obligations that are not due to disk, or marks them as due. Each change that
+// has made one ineligible was followed by a recheck of its debtor's queue, so no queued leg refers to it.
+func (l *Ledger) deferObligations(maxCount int) {
+	const countPerCleanup = 256
+	l.getAllDebts().VisitNotDue(l.timeMS, func(source debts.Ref, dueAtMS int64) bool {
+		if dueAtMS <= l.timeMS {
+			l.markObligationDue(source)
+		} else {
+			l.deferred.AddObligation(source)
+			source.Evict()
+		}
+		if maxCount--; maxCount%countPerCleanup == 0 {
+			l.removeClosedObligations()
+		}
+		return maxCount > 0
+	})
+	l.deferred.WriteRows()
+}
+
+// releaseObligations makes up to maxCount deferred obligations that are due nettable, the earliest and oldest first.
+func (l *Ledger) releaseObligations(maxCount int) {
+	if maxCount == 0 || !l.HasReleaseBacklog() {
+		return
+	}
+	released, err := l.deferred.TakeDue(l.timeMS, min(maxCount, maxReleasedCount-l.debts.GetOpenCount()))
+	requireReadable(err)
+	l.debts.ReleaseObligations(released, &l.accounts, func(change *journal.ObligationChange) {
+		l.scheduleRecheck(int32(change.Debtor))
+		l.records.writer.AddObligation(change)
+	})
+	l.markMissedDeadlines()
+}
+
+// markObligationDue tells the finders of an obligation whose due time has come. That is no public event.
+func (l *Ledger) markObligationDue(due debts.Ref) {
+	l.changeObligation(due, debts.Change{ClearedFlags: debts.FlagNotDue, NeedsRecord: l.version >= machine.VersionDeferredDebts})
+}
+
+// findDeferred returns nil unless the obligation of debtor, which may be compact.None, with key is deferred.
+func (l *Ledger) findDeferred(debtor int32, key machine.IDKey) *deferred.Obligation {
+	if !l.deferred.HasDebts(debtor, 1) {
+		return nil
+	}
+	found, err := l.deferred.GetReader().FindObligation(key)
+	requireDecodable(err)
+	return found
+}
+
+// findDeferredPost is findDeferred for the ID of a post.
+func (l *Ledger) findDeferredPost(write *preparedWrite, debtor int32) *deferred.Obligation {
+	if write.isNotDeferred {
+		return nil
+	}
+	return l.findDeferred(debtor, write.Key)
+}
+
+// screenDeferredPosts sets isNotDeferred, which holds until the entry's end. It may run on a worker.
+func (p *preparer) screenDeferredPosts(writes []preparedWrite) {
+	if p.rows == nil {
+		for index := range writes {
+			writes[index].isNotDeferred = true
+		}
+		return
+	}
+	for index := range writes {
+		p.rowKeys[index], p.mayBeUsed[index] = deferred.BuildIDRowKey(writes[index].Key), false
+	}
+	p.rows.ScreenRows(p.rowKeys[:len(writes)], p.mayBeUsed[:])
+	for index := range writes {
+		writes[index].isNotDeferred = !p.mayBeUsed[index]
+	}
+}
+
+// requireDecodable takes an error of a deferred.Reader during Apply. One of the store stops the replica after the entry.
+func requireDecodable(err error) {
+	if _, isUndecodable := errors.AsType[*deferred.DecodingError](err); isUndecodable {
+		requireReadable(err)
+	}
+}
+
+// reloadObligation moves a result of findDeferred to memory, and marks it as due if it is.
+func (l *Ledger) reloadObligation(key machine.IDKey, found *deferred.Obligation) debts.Ref {
+	l.invalidateProbes(hashPostKey(&key))
+	l.deferred.RemoveObligation(key, found)
+	l.getDebts(found.GetDebtor())
+	reloaded := l.debts.ReloadObligation(found.Stored, &l.accounts)
+	if found.DueAtMS <= l.timeMS {
+		l.markObligationDue(reloaded)
+		l.markDeadlineIfMissed(reloaded)
+	}
+	return reloaded
+}
+
+// releaseNamedDebts lets a client's leg pay the obligations of payer that are due and await their release.
+func (l *Ledger) releaseNamedDebts(payer int32, allocations []debts.NamedAllocation) {
+	if !l.deferred.MayHaveDue(l.timeMS) || !l.deferred.HasDebts(payer, 1) {
+		return
+	}
+	for _, named := range allocations {
+		key := debts.ComputeKey(l.accounts.GetName(payer), named.ID)
+		if found := l.findDeferred(payer, key); found != nil && found.DueAtMS <= l.timeMS {
+			l.reloadObligation(key, found)
+		}
+	}
+}
+
+// releasePairDebts releases what payer owes payee and is due. A ledger that has lost a leg may also have lost the
+// release of the debts that the leg paid.
+func (l *Ledger) releasePairDebts(payer, payee int32) {
+	if !l.deferred.MayHaveDue(l.timeMS) || !l.deferred.HasDebts(payer, 1) {
+		return
+	}
+	var allocations []debts.NamedAllocation
+	reader := l.deferred.GetReader()
+	requireDecodable(reader.VisitList(payer, 0, func(entry *deferred.Entry) bool {
+		if entry.Side != debts.SideDebtor || entry.Counterparty != payee || entry.DueAtMS > l.timeMS {
+			return true
+		}
+		found, err := reader.GetObligation(entry)
+		if requireDecodable(err); found != nil {
+			allocations = append(allocations, debts.NamedAllocation{ID: found.GetID(found.BuildText())})
+		}
+		return found != nil
+	}))
+	l.releaseNamedDebts(payer, allocations)
+}

@@ -1,0 +1,117 @@
+package deferred
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cervane/cervane/internal/base/flat"
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+)
+
+// Sum describes some deferred obligations. Held is the part of Unsettled that either party holds.
+type Sum struct {
+	Unsettled, Held money.Total
+	Count           int64
+}
+
+// Totals is indexed by the side that an account has in the obligations.
+type Totals [debts.SideCount]Sum
+
+func (s *Sum) addObligation(unsettled int64, isHeld bool, sign int64) {
+	s.Count += sign
+	s.Unsettled.Add(sign * unsettled)
+	if isHeld {
+		s.Held.Add(sign * unsettled)
+	}
+}
+
+// AddEntry takes an entry of the account's list.
+func (t *Totals) AddEntry(entry *Entry) {
+	t[entry.Side].addObligation(entry.Unsettled, entry.IsHeld, 1)
+}
+
+// IsEmpty reports whether the account has no deferred obligation on either side.
+func (t *Totals) IsEmpty() bool { return t[debts.SideDebtor].Count+t[debts.SideCreditor].Count == 0 }
+
+var emptyTotals Totals
+
+// GetTotals takes an account number or compact.None. The caller must not modify the result.
+func (t *Table) GetTotals(number int32) *Totals {
+	if uint32(number) >= uint32(t.totals.GetLength()) {
+		return &emptyTotals
+	}
+	return t.totals.Get(number)
+}
+
+// GetDebtCount returns the number of deferred obligations of debtor, which may be compact.None.
+func (t *Table) GetDebtCount(debtor int32) int {
+	return int(t.GetTotals(debtor)[debts.SideDebtor].Count)
+}
+
+// HasDebts reports whether debtor has at least count deferred obligations. It seldom reads the debtor's totals if count
+// is large.
+func (t *Table) HasDebts(debtor int32, count int) bool {
+	return count <= t.maxDebtCount && count <= t.GetDebtCount(debtor)
+}
+
+func (t *Table) modifyTotals(number int32) *Totals {
+	for t.totals.GetLength() <= number {
+		t.totals.Extend()
+	}
+	return t.totals.Modify(number)
+}
+
+// changeTotals adds source with sign 1, and subtracts it with -1.
+func (t *Table) changeTotals(source *debts.Obligation, sign int64) {
+	t.count += int(sign)
+	for side, number := range getParties(source) {
+		t.modifyTotals(number)[side].addObligation(getUnsettled(source), isHeld(source), sign)
+	}
+	t.maxDebtCount = min(max(t.maxDebtCount, t.GetDebtCount(source.GetDebtor())), t.count)
+}
+
+// CaptureState copies no record. The caller must call encode, on any goroutine. It returns the argument of LoadState, or
+// nil if no obligation has ever been deferred.
+func (t *Table) CaptureState() (encode func() []byte) {
+	next, totals := t.next, t.totals.Capture()
+	return func() []byte {
+		defer totals.Release()
+		if next == (position{}) {
+			return nil
+		}
+		encoded := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(next.dueAtMS)), next.sequence)
+		var previous int32
+		for number, source := range totals.ListElements() {
+			if *source == emptyTotals {
+				continue
+			}
+			encoded, previous = binary.AppendUvarint(encoded, uint64(number-previous)), number
+			for _, sum := range source {
+				encoded = sum.Held.AppendVarints(sum.Unsettled.AppendVarints(binary.AppendUvarint(encoded, uint64(sum.Count))))
+			}
+		}
+		return encoded
+	}
+}
+
+// LoadState sets the state of an empty table, in a ledger that has accountCount accounts.
+func (t *Table) LoadState(encoded []byte, accountCount int) error {
+	fields := flat.Decoder{Data: encoded}
+	t.next = position{dueAtMS: fields.ReadInt(), sequence: fields.ReadUint()}
+	for number := uint64(0); fields.HasMore(); {
+		if number += fields.ReadUint(); number >= uint64(accountCount) {
+			return fmt.Errorf("deferred totals have account=%d, expected one of %d accounts", number, accountCount)
+		}
+		target := t.modifyTotals(int32(number))
+		for side := range target {
+			target[side] = Sum{Count: fields.ReadInt(), Unsettled: money.ReadTotal(&fields), Held: money.ReadTotal(&fields)}
+		}
+		debtCount := int(target[debts.SideDebtor].Count)
+		t.count, t.maxDebtCount = t.count+debtCount, max(t.maxDebtCount, debtCount)
+	}
+	if fields.IsMalformed() {
+		return fmt.Errorf("deferred totals are truncated at size=%d", len(encoded))
+	}
+	return nil
+}
