@@ -120,6 +120,8 @@ type closingRun struct {
 	payments []observedPayment
 	dates    []string
 	closers  []*closing.Closer
+	// allowsPartial begins a close although a ledger is down.
+	allowsPartial bool
 }
 
 func (r *closingRun) startClosers() {
@@ -154,8 +156,13 @@ func (r *closingRun) beginClose() {
 	g, date, payDue := r.gateways[0], uint32(firstClosedDate+2*len(r.dates)), r.drawPercent(40)
 	r.dates = append(r.dates, swap.FormatDate(date))
 	for {
-		_, err := closing.BeginClose(context.Background(), closingEnvironment{g},
-			&pb.LedgerDay{Date: date, PayDue: payDue})
+		calendar, err := closing.ReadPartialCalendar(context.Background(), closingEnvironment{g}, date)
+		if err == nil && !r.allowsPartial {
+			err = calendar.CheckComplete()
+		}
+		if err == nil {
+			_, err = calendar.BeginClose(context.Background(), closingEnvironment{g}, &pb.LedgerDay{Date: date, PayDue: payDue})
+		}
 		if err == nil {
 			return
 		}
@@ -265,8 +272,8 @@ func (r *closingRun) compareStatements() {
 	}
 }
 
-func runClosesUnderFaults(w *world) {
-	r := &closingRun{world: w}
+func (r *closingRun) runClosesUnderFaults() {
+	w := r.world
 	w.scheduleEvent(0, r.startClosers)
 	w.runRandomFaults()
 	r.waitUntilClosed()
@@ -279,8 +286,31 @@ func runClosesUnderFaults(w *world) {
 
 func TestClosesUnderFaults(t *testing.T) {
 	longtest.SkipIfShort(t)
-	runScriptSeeds(t, runClosesUnderFaults,
+	runScriptSeeds(t, func(w *world) { (&closingRun{world: w}).runClosesUnderFaults() },
 		"cycles in statements", "payments of a close", "legs claimed after their cut-off", "snapshots installed")
+}
+
+func TestClosesWhileALedgerIsDown(t *testing.T) {
+	longtest.SkipIfShort(t)
+	runScriptSeeds(t, func(w *world) {
+		// Half of the seeds suffice.
+		if w.drawPercent(50) {
+			return
+		}
+		w.scheduleEvent(w.drawDuration(0, loadDuration/2), func() {
+			// Without the guard, a long outage may split a cycle.
+			if w.settings.RefundGuard {
+				w.startLongOutage()
+			}
+		})
+		r := &closingRun{world: w, allowsPartial: true}
+		r.runClosesUnderFaults()
+		for _, date := range r.dates {
+			if r.findDay(1, date).HasAbsentLedger {
+				w.statistics["days that were cut off without a ledger"]++
+			}
+		}
+	}, "days that were cut off without a ledger")
 }
 
 // runScriptSeeds runs script with half of the seeds, which together must reach each of requiredStatistics.
