@@ -4,6 +4,7 @@
 - [Apply the netting window only where it pays](adaptive-netting-window.md)
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
+- [The audit continues from a checkpoint](audit-checkpoints.md)
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
@@ -15,6 +16,7 @@
 - [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
+- [A confirmation stores bounds](confirmed-debts.md)
 - [Serving every member at once](connected-members.md) (known issue)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)

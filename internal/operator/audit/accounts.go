@@ -120,7 +120,7 @@ func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent, actor string) {
 	if event.ObligationId != "" {
 		l.openPayment(event)
 	}
-	if l.writes.observeEvent(applied) {
+	if l.writes.observeEvent(applied, l.timeMS) {
 		l.addViolation(checkAcknowledgedWrite, "the %s was applied twice", applied)
 	}
 }

@@ -4,7 +4,7 @@
 //
 // Memory is proportional to open state (accounts, open obligations, cycles in
 // flight, unmatched acknowledgements) plus a fingerprint of each finished ID.
-// See also Config.HasWindows.
+// See also Config.HasWindows and Resume.
 //
 // All times are Unix milliseconds. Every method may be called concurrently,
 // provided that the batches of one ledger arrive in order.
@@ -83,6 +83,8 @@ type Auditor struct {
 	mutex      sync.Mutex
 	outages    []Outage
 	deviations map[string]bool
+	// findingsBeforeEnd lacks those of Finish, which the audit after a checkpoint repeats if they still hold.
+	findingsBeforeEnd FindingList
 }
 
 // New returns an auditor of a cluster at genesis.

@@ -190,7 +190,7 @@ func TestAuditorForgetsConcludedState(t *testing.T) {
 	history.feedConcurrently(auditor)
 	retainedCount := 0
 	for _, ledger := range auditor.listLedgers() {
-		retainedCount += ledger.obligations.count + ledger.openLegs.count +
+		retainedCount += ledger.obligations.getCount() + ledger.openLegs.count +
 			ledger.writes.unacknowledged.count + ledger.writes.unapplied.count
 	}
 	for index := range auditor.cycles.shards {
@@ -263,7 +263,7 @@ func TestAuditorAsksForNoOutcomeThatHasArrivedSinceItWasListed(t *testing.T) {
 func TestRecentMapIsBounded(t *testing.T) {
 	recent := recentMap[int]{capacity: 10}
 	for key := range 1000 {
-		recent.putValue(fingerprint(key), key)
+		recent.putValue(fingerprint(key), key, 0)
 	}
 	_, hasOld := recent.getValue(979)
 	if value, hasRecent := recent.getValue(990); hasOld || !hasRecent || value != 990 {

@@ -405,6 +405,7 @@ var outcomeCorruptions = []corruption{
 	}},
 }
 
+// Each check needs at least one corrupted history.
 func TestAuditFailsOnCorruptedHistory(t *testing.T) {
 	corruptions := slices.Concat(conservationCorruptions, debtCorruptions, atomicityCorruptions,
 		releaseCorruptions, durabilityCorruptions, outcomeCorruptions)

@@ -54,16 +54,16 @@ type submission struct {
 type cycleShard struct {
 	mutex         sync.Mutex
 	open          table[*submission]
-	concluded     recentMap[verdict]
-	outcomeCounts map[pb.CycleStatus]int64
+	concluded     recentMap[verdict]       `checkpoint:"-"`
+	outcomeCounts map[pb.CycleStatus]int64 `checkpoint:"-"`
 	// freeRecords holds concluded records for reuse.
-	freeRecords []*submission
+	freeRecords []*submission `checkpoint:"-"`
 }
 
 // cycleAudit joins the ledgers' legs with what clients were told.
 type cycleAudit struct {
-	config   *Config
-	findings *findings
+	config   *Config   `checkpoint:"-"`
+	findings *findings `checkpoint:"-"`
 	shards   [cycleShardCount]cycleShard
 }
 
@@ -74,6 +74,7 @@ func newCycleAudit(config *Config, findings *findings) *cycleAudit {
 		if config.HasWindows {
 			shard.concluded.capacity = recentVerdictCapacity
 		}
+		shard.concluded.source.table = tableVerdicts
 		shard.outcomeCounts = map[pb.CycleStatus]int64{}
 	}
 	return audit
@@ -117,7 +118,7 @@ func (c *cycleAudit) concludeSubmission(shard *cycleShard, key fingerprint, reco
 		return
 	case record.isConcluded():
 		c.compareClaimedAttempt(record)
-		shard.concluded.putValue(key, record.verdict)
+		shard.concluded.putValue(key, record.verdict, max(record.firstSeenMS, record.finalTimeoutMS))
 	case record.verdict != (verdict{}) || record.firstTimeoutMS != 0 || len(record.attempts) > 0:
 		return
 	default: // Its only call was rejected.

@@ -65,6 +65,7 @@ func (a *Auditor) Finish(nowMS int64) *Report {
 // FinishLedgers ends the audit of this part's ledgers.
 func (a *Auditor) FinishLedgers(nowMS int64) (results []LedgerResult) {
 	end := a.describeEnd(nowMS, nil)
+	a.findingsBeforeEnd = a.findings.FindingList
 	for _, l := range a.listLedgers() {
 		if a.config.Partition.HasLedger(l.ledger) {
 			l.finishAudit(end)

@@ -358,14 +358,19 @@ func (h *testHistory) finishParts(parts []*Auditor) *Report {
 
 // feedAuditors gives each ledger to its part, and the client records to every part.
 func (h *testHistory) feedAuditors(recordsFirst bool, parts ...*Auditor) {
+	h.feedInSteps(recordsFirst, parts, func() {})
+}
+
+// feedInSteps is feedAuditors that calls afterStep, which may replace an element of parts, after each batch and record.
+func (h *testHistory) feedInSteps(recordsFirst bool, parts []*Auditor, afterStep func()) {
 	var steps []func()
 	for ledger := 1; ledger <= testLedgerCount; ledger++ {
 		steps = append(steps, func() {
-			auditor := parts[ledger%len(parts)]
-			auditor.ObserveSkippedHistory(uint32(ledger), h.ledgers[ledger].skippedCursor)
+			parts[ledger%len(parts)].ObserveSkippedHistory(uint32(ledger), h.ledgers[ledger].skippedCursor)
 			for _, batch := range h.ledgers[ledger].batches {
 				if batch.Cursor > h.ledgers[ledger].skippedCursor {
-					auditor.ObserveBatch(batch)
+					parts[ledger%len(parts)].ObserveBatch(batch)
+					afterStep()
 				}
 			}
 		})
@@ -375,6 +380,7 @@ func (h *testHistory) feedAuditors(recordsFirst bool, parts ...*Auditor) {
 			for _, part := range parts {
 				record(part)
 			}
+			afterStep()
 		}
 	})
 	if recordsFirst {
@@ -392,7 +398,7 @@ func (h *testHistory) feedAuditors(recordsFirst bool, parts ...*Auditor) {
 }
 
 // assertVerdict checks, for both feeding orders, that expectedCheck fails, or
-// that the audit passes if it is empty. A divided audit must give the same report.
+// that the audit passes if it is empty. A divided audit, and one with checkpoints, must give the same report.
 func (h *testHistory) assertVerdict(t *testing.T, expectedCheck string) *Report {
 	t.Helper()
 	var report *Report
@@ -407,6 +413,7 @@ func (h *testHistory) assertVerdict(t *testing.T, expectedCheck string) *Report 
 				expectedCheck)
 		}
 		h.requireEqualDividedReport(t, recordsFirst, report)
+		h.requireEqualResumedReport(t, recordsFirst, report)
 	}
 	return report
 }

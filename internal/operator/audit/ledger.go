@@ -10,11 +10,12 @@ import (
 
 // ledgerAudit recomputes one ledger's open state from its events. After a
 // mismatch it adopts the reported value, so that one fault is reported once.
+// A checkpoint stores every field without the tag "-".
 type ledgerAudit struct {
 	ledger   uint32
-	config   *Config
-	findings *findings
-	cycles   *cycleAudit
+	config   *Config     `checkpoint:"-"`
+	findings *findings   `checkpoint:"-"`
+	cycles   *cycleAudit `checkpoint:"-"`
 
 	mutex sync.Mutex
 	// cursor is that of the last non-empty batch.
@@ -23,8 +24,8 @@ type ledgerAudit struct {
 	skippedCursor uint64
 	timeMS        int64
 	// complete and statusCursor are set by the final state; see LedgerResult.
-	complete     bool
-	statusCursor uint64
+	complete     bool   `checkpoint:"-"`
+	statusCursor uint64 `checkpoint:"-"`
 
 	accounts table[account]
 	// settings has the accounts whose events have reported any.
@@ -32,7 +33,7 @@ type ledgerAudit struct {
 	// names holds the owner of each account, after its length.
 	names       []byte
 	escrowTotal int64
-	obligations largeTable[obligation]
+	obligations obligationTable
 	trades      largeTable[trade]
 	openLegs    openLegTable
 	// highestNamedLedger is the highest ledger in the terms of any leg.
@@ -54,12 +55,12 @@ type ledgerAudit struct {
 	completions completionBounds
 	writes      writeMatcher
 	history     historyDigest
-	counts      Counts
-	batchCounts Counts
+	counts      Counts `checkpoint:"-"`
+	batchCounts Counts `checkpoint:"-"`
 
 	// These are reused by each batch.
-	decoder batchDecoder
-	queue   legQueue
+	decoder batchDecoder `checkpoint:"-"`
+	queue   legQueue     `checkpoint:"-"`
 }
 
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
@@ -67,6 +68,7 @@ func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *c
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
 		closeSetOffSums: map[string]*big.Int{}, settings: map[fingerprint]accountSettings{},
 	}
+	l.obligations.source.table, l.writes.applied.source.table = tableObligations|ledger, tableWrites|ledger
 	l.writes.expectsAcknowledgements = !config.Detached
 	if config.HasWindows {
 		l.writes.applied.capacity = recentWriteCapacity
@@ -204,7 +206,7 @@ func (l *ledgerAudit) compareTotals(status *pb.LedgerStatus) {
 		{"balance_total", status.BalanceTotal, balanceTotal},
 		{"reserved_total", status.ReservedTotal, reservedTotal},
 		{"escrow_total", status.EscrowTotal, l.escrowTotal},
-		{"open_obligation_count", int64(status.OpenObligationCount), int64(l.obligations.count)},
+		{"open_obligation_count", int64(status.OpenObligationCount), int64(l.obligations.getCount())},
 		{"pending_withdrawal_total", status.PendingWithdrawalTotal, l.funding.sumPendingWithdrawals()},
 		{"approval_threshold", status.ApprovalThreshold, l.funding.Threshold},
 		{"locked_leg_count", int64(status.LockedLegCount), lockedLegCount},

@@ -51,7 +51,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	}
 	previousAmount := state.amount
 	applied := getObligationWrite(event)
-	isRepeat := l.writes.observeEvent(applied)
+	isRepeat := l.writes.observeEvent(applied, l.timeMS)
 	switch applied.kind {
 	case writePost:
 		if isRepeat || isOpen {

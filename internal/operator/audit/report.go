@@ -28,6 +28,8 @@ type Report struct {
 	Counts   Counts    `json:"counts"`
 	// SinceMS is Config.SinceMS.
 	SinceMS int64 `json:"since_ms,omitempty"`
+	// CheckpointMS is the time of the checkpoint that the audit has continued, or 0. Counts and Outcomes start there.
+	CheckpointMS int64 `json:"checkpoint_ms,omitempty"`
 	// Outcomes counts final outcomes by status, such as "SETTLED".
 	Outcomes map[string]int64 `json:"outcomes"`
 	// InFlightCycleCount is the number of submissions without a final outcome

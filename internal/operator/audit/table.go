@@ -135,29 +135,3 @@ func (t *table[Value]) loadSlots(key fingerprint) (sum fingerprint) {
 	index, mask := t.getHomeIndex(key), len(t.slots)-1
 	return t.slots[(index-1)&mask].key + t.slots[index].key + t.slots[(index+1)&mask].key
 }
-
-// recentMap remembers between capacity and 2 x capacity of the latest entries, or all if capacity is 0.
-type recentMap[Value any] struct {
-	capacity          int
-	current, previous table[Value]
-}
-
-func (m *recentMap[Value]) getValue(key fingerprint) (Value, bool) {
-	if value, found := m.current.getValue(key); found {
-		return value, true
-	}
-	return m.previous.getValue(key)
-}
-
-func (m *recentMap[Value]) putValue(key fingerprint, value Value) {
-	if m.capacity > 0 && m.current.count >= m.capacity {
-		clear(m.previous.slots)
-		m.current, m.previous = table[Value]{slots: m.previous.slots}, m.current
-	}
-	m.current.putValue(key, value)
-}
-
-func (m *recentMap[Value]) prefetchKeys(keys []fingerprint) {
-	m.current.prefetchKeys(keys)
-	m.previous.prefetchKeys(keys)
-}

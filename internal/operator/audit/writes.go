@@ -61,7 +61,7 @@ type writeMatcher struct {
 	unacknowledged table[int32]
 	unapplied      largeTable[unappliedWrite]
 	// applied holds recent writes other than amendments, which may repeat.
-	applied recentMap[struct{}]
+	applied recentMap[struct{}] `checkpoint:"-"`
 }
 
 type unappliedWrite struct {
@@ -99,7 +99,7 @@ func (m *writeMatcher) observeAcknowledgement(acknowledged write) {
 }
 
 // observeEvent reports whether the same write was applied before.
-func (m *writeMatcher) observeEvent(applied write) (isRepeat bool) {
+func (m *writeMatcher) observeEvent(applied write, timeMS int64) (isRepeat bool) {
 	key := applied.getFingerprint()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -108,7 +108,7 @@ func (m *writeMatcher) observeEvent(applied write) (isRepeat bool) {
 		if isRepeat {
 			return true
 		}
-		m.applied.putValue(key, struct{}{})
+		m.applied.putValue(key, struct{}{}, timeMS)
 	}
 	if waiting := m.unapplied.findValue(key); waiting != nil {
 		waiting.count--

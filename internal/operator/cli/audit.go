@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,9 @@ The exit status is 0 only if every promise holds.`,
 	connection := addConnectionFlags(command)
 	var options live.Options
 	var outageTexts []string
-	var sinceText string
+	var sinceText, checkpointPath string
+	command.Flags().StringVar(&checkpointPath, "checkpoint", "",
+		"continue from the last audit that passed with this `directory`, and read only what has happened since")
 	command.Flags().StringVar(&sinceText, "since", "",
 		"audit from this `date` or RFC 3339 time (default: all retained history)")
 	command.Flags().BoolVar(&options.Reread, "reread", false,
@@ -43,11 +46,21 @@ The exit status is 0 only if every promise holds.`,
 			return err
 		}
 		heap.RequestHugePages()
-		auditor := audit.New(audit.Config{
+		continued, err := openAuditCheckpoint(checkpointPath)
+		if err != nil {
+			return err
+		}
+		defer continued.closeDirectory()
+		config := audit.Config{
 			LedgerCount: len(s.network.Ledgers), FirstTimeoutMS: s.network.FirstTimeoutMs,
 			StaggerMS: s.network.MinStaggerMs,
 			Detached:  true, SinceMS: sinceMS,
-		})
+		}
+		auditor, err := continued.createAuditor(s, config, sinceText != "", isFallback)
+		if err != nil {
+			return err
+		}
+		options.Cursors, isFallback = continued.position.Cursors, isFallback && !continued.isResumed()
 		for _, text := range outageTexts {
 			outage, err := parseOutage(s, text)
 			if err != nil {
@@ -56,11 +69,12 @@ The exit status is 0 only if every promise holds.`,
 			auditor.ObserveOutage(outage)
 		}
 		result, err := live.Follow(s.ctx, s.api, auditor, options).Finish(s.ctx)
-		if err != nil {
+		if err := continued.explainReadError(err); err != nil {
 			return err
 		}
 		report := result.Report
-		dayReport, dayError := verifyRecentDays(s, report)
+		report.CheckpointMS = continued.position.TimeMS
+		dayReport, dayError := verifyRecentDays(s, report, &continued.position, options.Reread)
 		report.ClosedDays, report.Passed = dayReport, report.Passed && dayError == nil
 		var omissionError error
 		if isFallback && report.Passed {
@@ -70,7 +84,7 @@ The exit status is 0 only if every promise holds.`,
 		err = printResult(command, report, func(writer io.Writer) {
 			counts := report.Counts
 			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged, %d write-offs; ",
-				counts.Events, formatTime(report.SinceMS), counts.PostedObligations,
+				counts.Events, formatTime(cmp.Or(report.CheckpointMS, report.SinceMS)), counts.PostedObligations,
 				counts.DischargedObligations, counts.WriteOffs)
 			fmt.Fprintf(writer, "%d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
 				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"],
@@ -90,7 +104,10 @@ The exit status is 0 only if every promise holds.`,
 		if err == nil && !report.Passed {
 			return errors.New("the audit failed")
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return continued.saveAudit(s, auditor, result)
 	})
 	return command
 }

@@ -328,29 +328,3 @@ func writeDayReport(writer io.Writer, report audit.DayReport) {
 		fmt.Fprintf(writer, "The payments of %d of them equal the events.\n", report.ComparedDayCount)
 	}
 }
-
-// verifyRecentDays checks the days that were closed during the period of report, and the day that they
-// continue. It returns nil if there is none, or if the report lacks a ledger, which the archive needs too.
-func verifyRecentDays(s *session, report *audit.Report) (*audit.DayReport, error) {
-	if len(report.UnreadLedgers) > 0 {
-		return nil, nil
-	}
-	var closedDays []*pb.BusinessDay
-	for day, err := range s.api.IterateDays(s.ctx, "") {
-		if err != nil {
-			return nil, err
-		}
-		if day.Phase != pb.DayClosed {
-			break
-		}
-		if day.Ledgers[0].CutOffAtMs < report.SinceMS {
-			closedDays = closedDays[:0]
-		}
-		closedDays = append(closedDays, day)
-	}
-	if len(closedDays) == 0 {
-		return nil, nil
-	}
-	dayReport, err := days.AuditDays(s.ctx, s.api.ReadArchive, s.api.FollowLedger, closedDays, report.SinceMS)
-	return &dayReport, err
-}

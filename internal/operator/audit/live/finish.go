@@ -21,6 +21,9 @@ type Result struct {
 	Report *audit.Report
 	// Accounts holds the accounts, the issuer's included, of the ledgers that this part audits, as of their last events.
 	Accounts []*pb.Account
+	// Cursors is where the auditor's streams have stopped, and EndMS the time of the report.
+	Cursors Cursors
+	EndMS   int64
 }
 
 // Finish reads everything that has happened so far, stops the follower and
@@ -84,7 +87,21 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	report, err := f.buildReport(ctx, endMS)
-	return &Result{Report: report, Accounts: slices.Concat(accounts...)}, err
+	return &Result{Report: report, Accounts: slices.Concat(accounts...), Cursors: f.getCursors(), EndMS: endMS}, err
+}
+
+func (f *Follower) getCursors() Cursors {
+	cursors := Cursors{ClusterID: f.options.Cursors.ClusterID}
+	if id := f.clusterID.Load(); id != nil {
+		cursors.ClusterID = *id
+	}
+	for _, position := range f.ledgers {
+		cursors.Ledgers = append(cursors.Ledgers, position.cursor.Load())
+	}
+	for _, position := range f.shards {
+		cursors.Shards = append(cursors.Shards, position.cursor.Load())
+	}
+	return cursors
 }
 
 // observeAcceptedLosses concerns only a detached audit. Any other knows the writes that were confirmed in its period.
@@ -219,7 +236,7 @@ func (f *Follower) readAccounts(ctx context.Context, status *pb.ClusterStatus) (
 }
 
 func (f *Follower) rereadLedger(ctx context.Context, ledger uint32) error {
-	lastCursor := f.auditor.GetCursor(ledger)
+	firstCursor, lastCursor := f.auditor.GetRereadRange(ledger)
 	if lastCursor == 0 {
 		return nil
 	}
@@ -229,7 +246,7 @@ func (f *Follower) rereadLedger(ctx context.Context, ledger uint32) error {
 		cancel(fmt.Errorf("no batch for %s", f.options.UnreachableTimeout))
 	})
 	defer silence.Stop()
-	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: f.ledgers[ledger-1].startCursor}
+	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: min(f.ledgers[ledger-1].startCursor, firstCursor-1)}
 	api := selectClient(f.options.StreamClients, ledger)
 	err := api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
 		silence.Reset(f.options.UnreachableTimeout)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +42,17 @@ type Options struct {
 	Recording *Recording
 	// Exchange is set if the auditor has a Partition. The follower then reads only its share of the streams.
 	Exchange Exchange
+	// Cursors is the Result.Cursors of the audit that the auditor continues, or zero.
+	Cursors Cursors
 	// OnStreamedOutcome, if set, receives each outcome as it arrives, before any check. It must not keep cycle.
 	OnStreamedOutcome func(cycle *pb.Cycle)
+}
+
+// Cursors is the position of every stream. Both lists are indexed by the group's number - 1.
+type Cursors struct {
+	// ClusterID is empty if no stream has delivered anything.
+	ClusterID       string
+	Ledgers, Shards []uint64
 }
 
 // Follower reads every ledger's events and every shard's outcomes from their
@@ -67,6 +77,8 @@ type Follower struct {
 	streamMutex     sync.Mutex
 	ledgers, shards []*streamPosition
 	growth          *taskGroup
+	// clusterID is that of a ledger's batches, or nil.
+	clusterID atomic.Pointer[string]
 }
 
 // Follow starts to feed auditor. The api client needs an operator's token. The
@@ -159,10 +171,12 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *st
 	if err != nil {
 		return fmt.Errorf("find the start of ledger=%d: %w", ledger, err)
 	}
-	f.auditor.ObserveSkippedHistory(ledger, startCursor)
+	if int(ledger) > len(f.options.Cursors.Ledgers) {
+		f.auditor.ObserveSkippedHistory(ledger, startCursor)
+	}
 	position.startCursor = startCursor
 	position.cursor.Store(startCursor)
-	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}
+	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor, ClusterId: f.options.Cursors.ClusterID}
 	batches := make(chan encodedBatch, maxQueuedBatches)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
@@ -199,6 +213,7 @@ func (f *Follower) auditBatches(
 			}
 		}
 		f.auditor.ObserveEncodedBatch(batch.header, batch.events)
+		f.clusterID.CompareAndSwap(nil, &batch.header.ClusterId)
 		position.cursor.Store(batch.header.Cursor)
 	}
 	return nil
@@ -228,7 +243,7 @@ func (f *Follower) followShard(ctx context.Context, shard uint32, position *stre
 }
 
 func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *streamPosition) error {
-	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: position.cursor.Load()}
+	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: position.cursor.Load(), ClusterId: f.options.Cursors.ClusterID}
 	api := selectClient(f.options.StreamClients, shard)
 	return api.FollowEncodedCycles(ctx, request, func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
 		nowMS, recordedAtMS := time.Now().UnixMilli(), int64(0)

@@ -17,6 +17,9 @@ const (
 	maxExpiryMargin = time.Hour
 )
 
+// GetHistoryStartMS returns the time from which an audit with sinceMS reads the history.
+func GetHistoryStartMS(network *pb.Network, sinceMS int64) int64 { return sinceMS - getLeadMS(network) }
+
 // getLeadMS returns how long before its first timeout a cycle may have events.
 func getLeadMS(network *pb.Network) int64 {
 	return network.FirstTimeoutMs + maxClockSpreadMS
@@ -57,13 +60,20 @@ func (f *Follower) followShardRecords(shard uint32) followRecords {
 	}
 }
 
-// findStartCursor skips the records that are too old to concern the audit.
+// findStartCursor skips the records that are too old to concern the audit, or that its checkpoint covers.
 func (f *Follower) findStartCursor(ctx context.Context, stream groupStream) (uint64, error) {
+	cursors, index := f.options.Cursors.Ledgers, int(stream.ledger)-1
+	if stream.shard != 0 {
+		cursors, index = f.options.Cursors.Shards, int(stream.shard)-1
+	}
+	if index < len(cursors) {
+		return cursors[index], nil
+	}
 	sinceMS := f.auditor.GetConfig().SinceMS
 	if sinceMS == 0 {
 		return 0, nil
 	}
-	timeMS := sinceMS - getLeadMS(f.network)
+	timeMS := GetHistoryStartMS(f.network, sinceMS)
 	cursor, err := findCursorAtTime(ctx, stream.follow, timeMS)
 	if err != nil || cursor == 0 {
 		return 0, err
