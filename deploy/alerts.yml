@@ -259,6 +259,13 @@ groups:
         annotations:
           summary: "A close of day has failed on {{ $labels.node }}."
           runbook: runbook.md#closefailed
+      - alert: DayMoveFailing
+        expr: max(cervane_gateway_day_move_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Closed days cannot move to the backup's location, or be read there.
+          runbook: runbook.md#daymovefailing
       - alert: CloseAwaitsConfirmation
         expr: max(cervane_gateway_close_awaits_confirmation) > 0
         labels: {severity: critical}

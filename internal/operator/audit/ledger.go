@@ -50,7 +50,7 @@ type ledgerAudit struct {
 	closeSetOffSums map[string]*big.Int
 
 	funding      fundingState
-	fundingBatch fundingBatch
+	fundingBatch fundingBatch `checkpoint:"-"`
 
 	completions completionBounds
 	writes      writeMatcher

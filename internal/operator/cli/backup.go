@@ -23,7 +23,8 @@ var errNoBackupLocation = errors.New("the cluster has no continuous backup; name
 
 func newBackupCommand() *cobra.Command {
 	return newGroupCommand("backup", "Run and verify the continuous backup",
-		newBackupEnableCommand(), newBackupDisableCommand(), newBackupStatusCommand(), newBackupVerifyCommand())
+		newBackupEnableCommand(), newBackupDisableCommand(), newBackupStatusCommand(), newBackupVerifyCommand(),
+		newBackupCopyDaysCommand())
 }
 
 func formatStateTime(moment time.Time) string { return moment.UTC().Format("2006-01-02T15:04:05.000Z") }
@@ -110,11 +111,14 @@ with those of the cluster. Each cluster needs its own location. Repeat the comma
 	flag := addClusterFlag(command)
 	command.Flags().DurationVar(&settings.Interval, "interval", 10*time.Second, "`duration` between two copies")
 	command.Flags().DurationVar(&settings.Retention, "retention", 7*24*time.Hour, "keep every state of this `duration`")
+	command.Flags().DurationVar(&settings.MoveDaysAfter, "move-days-after", 0,
+		"this `duration` after its cut-off, move a closed day to LOCATION, which then has its only copy (default: never)")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
 		settings.Location = buildLocation(arguments[0])
 		if err := recovery.EnableBackup(command.Context(), access, settings); err != nil {
 			return err
 		}
+		warnOfMovedDays(command, access)
 		keyFile := recovery.GetKeyFile(access)
 		return printResult(command, map[string]string{"location": arguments[0], "key_file": keyFile}, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Keep a copy of %s at another site: nothing can be restored without it.\n", keyFile)
@@ -130,6 +134,7 @@ func newBackupDisableCommand() *cobra.Command {
 		if err := recovery.DisableBackup(command.Context(), access); err != nil {
 			return err
 		}
+		warnOfMovedDays(command, access)
 		return printResult(command, struct{}{}, func(writer io.Writer) {
 			fmt.Fprintln(writer, "The continuous backup has ended.")
 		})
@@ -147,6 +152,9 @@ func newBackupStatusCommand() *cobra.Command {
 		status, err := recovery.WaitForBackup(command.Context(), access, timeout)
 		if status.GetCutTimeMs() == 0 {
 			return err
+		}
+		if err == nil {
+			err = recovery.CheckMovedDays(command.Context(), access)
 		}
 		capturedAt := time.UnixMilli(status.CutTimeMs).UTC()
 		result := map[string]any{"location": status.Location, "captured_at": capturedAt}

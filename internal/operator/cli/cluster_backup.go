@@ -38,6 +38,7 @@ elsewhere if the directory leaves your control. "cervane backup enable" starts a
 		if err != nil {
 			return err
 		}
+		warnOfMovedDays(command, access)
 		report := backupReport{ClusterID: access.Config.ID, CapturedAt: capturedAt, Directory: arguments[0]}
 		return printResult(command, report, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Wrote the state at %s to %s, with its key in %s.\n", formatStateTime(capturedAt), arguments[0], backup.KeyFileName)

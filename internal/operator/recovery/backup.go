@@ -66,14 +66,22 @@ func Open(ctx context.Context, source Source) (_ *Backup, err error) {
 	return opened, nil
 }
 
-func (b *Backup) openRepository(ctx context.Context, source Source) (*backup.Reader, error) {
-	includedKeyFile := filepath.Join(source.Location.Address, backup.KeyFileName)
-	if _, err := os.Stat(includedKeyFile); err != nil || source.Location.IsBucket() {
+func (s Source) loadKey() (backup.Key, error) {
+	includedKeyFile := filepath.Join(s.Location.Address, backup.KeyFileName)
+	if _, err := os.Stat(includedKeyFile); err != nil || s.Location.IsBucket() {
 		includedKeyFile = ""
 	}
-	key, err := backup.LoadKey(cmp.Or(source.KeyFile, includedKeyFile, source.DefaultKeyFile))
+	key, err := backup.LoadKey(cmp.Or(s.KeyFile, includedKeyFile, s.DefaultKeyFile))
 	if err != nil {
-		return nil, fmt.Errorf("%w; name the backup's key with --key", err)
+		return key, fmt.Errorf("%w; name the backup's key with --key", err)
+	}
+	return key, nil
+}
+
+func (b *Backup) openRepository(ctx context.Context, source Source) (*backup.Reader, error) {
+	key, err := source.loadKey()
+	if err != nil {
+		return nil, err
 	}
 	return backup.NewRepository(b.objects, key, b.ClusterID).NewReader(ctx, b.workDirectory)
 }

@@ -66,6 +66,11 @@ func EnableBackup(ctx context.Context, access *cluster.Access, settings config.B
 	if err := settings.Validate(); err != nil {
 		return err
 	}
+	if settings.MoveDaysAfter > 0 {
+		if err := access.GetUpgradeState(ctx).CheckFinished(); err != nil {
+			return fmt.Errorf("move_days_after=%s: %w", settings.MoveDaysAfter, err)
+		}
+	}
 	// On separate machines, a directory is one of the archive's host.
 	location := &settings.Location
 	isReachable := location.IsBucket() || access.IsLocal()

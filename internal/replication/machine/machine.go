@@ -60,7 +60,7 @@ const (
 	// StreamNotices holds a ledger's records of wire.Notice, or a coordinator
 	// shard's cycles that finished without settling.
 	StreamNotices
-	// StreamArchive holds the statements of a ledger's closed days. Its records never expire.
+	// StreamArchive holds the statements of a ledger's closed days. Its records never expire; see ArchiveReleaser.
 	StreamArchive
 	// StreamCount is the number of streams.
 	StreamCount

@@ -14,3 +14,9 @@ func LimitHorizonMS(stateMachine StateMachine, horizonMS int64) int64 {
 	}
 	return horizonMS
 }
+
+// ArchiveReleaser is implemented by a StateMachine that gives up the oldest records of StreamArchive.
+type ArchiveReleaser interface {
+	// GetReleasedArchiveCursor returns the cursor up to which it reads no record any more. It never decreases.
+	GetReleasedArchiveCursor() uint64
+}

@@ -179,6 +179,8 @@ const (
 	VersionClosePaymentRounds = 7
 	// VersionLedgerBusinessDates: a shard has a business date for each ledger, so a close can leave out one that is down.
 	VersionLedgerBusinessDates = 7
+	// VersionMovedDays: a ledger gives up the statements of a day that has moved to the backup's location.
+	VersionMovedDays = 7
 	// VersionCalendarTimeZone: a ledger stores the offsets of the calendar's time zone, in which value dates start.
 	VersionCalendarTimeZone = 7
 	// VersionTimeGapConfirmation: ledger 1 records a gap in its time until an operator confirms it.

@@ -29,6 +29,7 @@ import (
 //	backup.json                   the Descriptor
 //	manifests/SEQUENCE-RANDOM     a pb.BackupManifest
 //	chunks/HMAC                   a part of a segment or of a snapshot, named after its content
+//	days/NAME                     the content of a pb.DayRecord, which is never deleted
 const (
 	DescriptorName    = "backup.json"
 	manifestDirectory = "manifests"

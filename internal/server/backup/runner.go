@@ -39,6 +39,8 @@ type Runner struct {
 
 	status   atomic.Pointer[pb.BackupStatus]
 	interval atomic.Int64
+	// dayStore is nil unless a backup is configured.
+	dayStore atomic.Pointer[dayStore]
 	// The other fields belong to Run. copier is nil unless it was created from files and key.
 	files      config.Backup
 	key        Key
@@ -122,6 +124,7 @@ func (r *Runner) publishStatus(status *pb.BackupStatus) {
 }
 
 func (r *Runner) closeCopier() {
+	r.dayStore.Store(nil)
 	if r.copier != nil {
 		r.copier.Close()
 		r.copier = nil
@@ -151,8 +154,10 @@ func (r *Runner) loadFiles() error {
 	}
 	r.closeCopier()
 	r.files, r.key, r.nextCopyAt = files, key, time.Time{}
+	repository := NewRepository(objects, key, r.ClusterID)
+	r.dayStore.Store(&dayStore{repository: repository, moveAfter: files.MoveDaysAfter})
 	r.copier = NewCopier(CopierConfig{
-		Repository: NewRepository(objects, key, r.ClusterID), GetSettings: r.GetSettings, GetConnection: r.GetConnection,
+		Repository: repository, GetSettings: r.GetSettings, GetConnection: r.GetConnection,
 		Retention: files.Retention,
 	})
 	r.interval.Store(int64(files.Interval))

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -23,13 +24,18 @@ type Backup struct {
 	Location objectstore.Location
 	// Interval is the time between two copies. Retention is the period within which the cluster can be restored.
 	Interval, Retention time.Duration
+	// MoveDaysAfter its cut-off, a closed day moves from the replicas to Location. That frees 200 bytes of each replica
+	// for each payment. It is 0, for never, unless the operator knows Location to be as durable as the replicas, because
+	// it then has the only copy (journal/decisions/moved-days.md).
+	MoveDaysAfter time.Duration
 }
 
 type backupFile struct {
-	Version   int                  `toml:"version"`
-	Interval  string               `toml:"interval"`
-	Retention string               `toml:"retention"`
-	Location  objectstore.Location `toml:"location"`
+	Version       int                  `toml:"version"`
+	Interval      string               `toml:"interval"`
+	Retention     string               `toml:"retention"`
+	MoveDaysAfter string               `toml:"move_days_after"`
+	Location      objectstore.Location `toml:"location"`
 }
 
 // Validate checks every field, and performs no I/O.
@@ -37,6 +43,8 @@ func (b Backup) Validate() error {
 	switch {
 	case b.Interval < minBackupInterval:
 		return fmt.Errorf("interval=%s: expected at least %s", b.Interval, minBackupInterval)
+	case b.MoveDaysAfter < 0:
+		return fmt.Errorf("move_days_after=%s: expected 0 or more", b.MoveDaysAfter)
 	case b.Retention < b.Interval:
 		return fmt.Errorf("retention=%s: expected at least interval=%s", b.Retention, b.Interval)
 	}
@@ -53,8 +61,9 @@ func LoadBackup(credentialsDirectory string) (Backup, error) {
 	}
 	interval, intervalErr := time.ParseDuration(file.Interval)
 	retention, retentionErr := time.ParseDuration(file.Retention)
-	backup := Backup{Location: file.Location, Interval: interval, Retention: retention}
-	if err := errors.Join(intervalErr, retentionErr, backup.Validate()); err != nil {
+	moveAfter, moveErr := time.ParseDuration(cmp.Or(file.MoveDaysAfter, "0"))
+	backup := Backup{Location: file.Location, Interval: interval, Retention: retention, MoveDaysAfter: moveAfter}
+	if err := errors.Join(intervalErr, retentionErr, moveErr, backup.Validate()); err != nil {
 		return Backup{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return backup, nil
@@ -64,5 +73,6 @@ func LoadBackup(credentialsDirectory string) (Backup, error) {
 func (b Backup) Save(credentialsDirectory string) error {
 	return encodeFile(filepath.Join(credentialsDirectory, BackupFileName), backupFile{
 		Version: formatVersion, Interval: b.Interval.String(), Retention: b.Retention.String(), Location: b.Location,
+		MoveDaysAfter: b.MoveDaysAfter.String(),
 	})
 }

@@ -65,6 +65,8 @@ type Config struct {
 	SignContent func(content []byte) (signature, certificate []byte, err error)
 	// ReadMachineReport returns nil unless the gateway runs on a machine that a controller has reached.
 	ReadMachineReport func() *pb.MachineReport
+	// GetDayStore is that of days.Config.
+	GetDayStore func() pb.DayStoreServiceClient
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.
@@ -164,7 +166,7 @@ func New(config Config) (*Gateway, error) {
 	g.SettleTrade = g.SettleMatchedTrade
 	g.dayService = days.NewService(days.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, SignContent: config.SignContent, Mover: g.MoveFundsForClose, Logger: config.Logger,
-		Registerer: registerer,
+		Registerer: registerer, GetDayStore: config.GetDayStore,
 	}, groups, g.actionService, pageTokens)
 	g.adminService = admin.NewService(admin.Config{
 		Cluster: config.Cluster, GetCluster: config.GetCluster, GetSettings: config.GetSettings,

@@ -26,6 +26,10 @@ func (e *Environment) startBackup(store *archivestore.Store) {
 		Authorize: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleArchive) },
 	})
 	if e.ID == config.BackupArchiveID {
+		pb.RegisterDayStoreServiceServer(e.Server, &backup.DayService{
+			Runner:    runner,
+			Authorize: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleGateway) },
+		})
 		runner.RegisterMetrics(e.Metrics)
 		e.Go("backup", runner.Run)
 	}

@@ -35,6 +35,7 @@ func startGateway(e *Environment) error {
 		Console:         console.NewHandler(),
 
 		ReadMachineReport: e.readMachineReport,
+		GetDayStore:       e.getDayStore,
 	}
 	for _, connection := range e.GetFinderConnections() {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))
@@ -61,6 +62,14 @@ func startGateway(e *Environment) error {
 		return service.Serve(ctx, listener, e.Credentials.NewAPIServerConfig())
 	})
 	return nil
+}
+
+// getDayStore returns nil if the cluster has no log archive.
+func (e *Environment) getDayStore() pb.DayStoreServiceClient {
+	if e.network.GetCluster().Settings.ArchiveCount == 0 {
+		return nil
+	}
+	return pb.NewDayStoreServiceClient(e.network.GetConnection(config.BackupArchiveID))
 }
 
 // readMachineReport returns nil unless the machine's daemon has written a report.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -53,6 +54,12 @@ type Index struct {
 // GetFileName returns the name of one of a ledger's files in the export of a day.
 func GetFileName(ledger uint32, extension string) string {
 	return fmt.Sprintf("ledger-%d.%s", ledger, extension)
+}
+
+// FormatRecordName returns the pb.DayRecord.name of the record at cursor. The digest keeps a day that was closed again
+// after a restore apart from its first version.
+func FormatRecordName(seal *pb.DaySeal, ledger uint32, cursor uint64) string {
+	return fmt.Sprintf("%s-ledger-%d-%.8x-%d", swap.FormatDate(seal.Date), ledger, seal.IndexSha256, cursor)
 }
 
 // FormatDigest returns the line of sha256sum for a ledger's index. A day's signature covers its ledgers' lines.

@@ -210,6 +210,7 @@ func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 			Totals: day.GetSeal().GetTotals(), IndexSha256: hex.EncodeToString(day.GetSeal().GetIndexSha256()),
 			PreviousCutOffCursor: state.FindPreviousDay(date).GetCutOffCursor(),
 			LastCursor:           day.GetSeal().GetLastCursor(), NextAfterCursor: day.GetSeal().GetNextAfterCursor(),
+			IsMoved: day.GetSeal().GetIsMoved(),
 		})
 	}
 	return described

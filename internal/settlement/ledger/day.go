@@ -38,6 +38,10 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		return l.storeBlocks(kind.StoreBlocks)
 	case *pb.DayCommand_Seal:
 		return l.sealDay(kind.Seal)
+	case *pb.DayCommand_MarkMoved:
+		if l.version >= machine.VersionMovedDays {
+			return l.markDayMoved(kind.MarkMoved)
+		}
 	case *pb.DayCommand_SetSchedule:
 		return l.setSchedule(command)
 	case *pb.DayCommand_StoreTimeZone:
@@ -69,7 +73,7 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		Schedule: previous.GetSchedule(), ScheduleSetAtMs: previous.GetScheduleSetAtMs(),
 		UnrecordedActions: previous.GetUnrecordedActions(), LastActionBatchId: previous.GetLastActionBatchId(),
 		TimeZone: previous.GetTimeZone(), UnscheduledTimeZone: previous.GetUnscheduledTimeZone(),
-		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(),
+		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(), MovedArchiveCursor: previous.GetMovedArchiveCursor(),
 	}
 	return l.days
 }

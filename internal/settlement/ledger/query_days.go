@@ -19,7 +19,13 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 	case *pb.DayQuery_Journal:
 		return l.readJournal(kind.Journal, result.Day)
 	case *pb.DayQuery_Archive:
-		return func(history machine.HistoryReader) error { return readArchive(history, kind.Archive, result.Day) }
+		movedCursor := l.GetReleasedArchiveCursor()
+		return func(history machine.HistoryReader) error {
+			if kind.Archive.GetCursor() <= movedCursor {
+				return fmt.Errorf("the archive has moved up to cursor=%d: %w", movedCursor, machine.ErrCursorExpired)
+			}
+			return readArchive(history, kind.Archive, result.Day)
+		}
 	}
 	index, _ := l.days.SearchDate(query.GetStateFromDate())
 	result.Day.State = &pb.DayState{

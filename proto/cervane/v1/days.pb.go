@@ -250,8 +250,10 @@ type BusinessDayLedger struct {
 	// next_after_cursor.
 	LastCursor      uint64 `protobuf:"varint,8,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
 	NextAfterCursor uint64 `protobuf:"varint,9,opt,name=next_after_cursor,json=nextAfterCursor,proto3" json:"next_after_cursor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True once the statements are only in the backup's location. They are read as before.
+	IsMoved       bool `protobuf:"varint,10,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BusinessDayLedger) Reset() {
@@ -345,6 +347,13 @@ func (x *BusinessDayLedger) GetNextAfterCursor() uint64 {
 		return x.NextAfterCursor
 	}
 	return 0
+}
+
+func (x *BusinessDayLedger) GetIsMoved() bool {
+	if x != nil {
+		return x.IsMoved
+	}
+	return false
 }
 
 // DayTotals sums one ledger's day. An amount stops at 2^63 - 1.
@@ -1267,8 +1276,10 @@ type DayState struct {
 	// no close begins without a command.
 	UnscheduledTimeZone string   `protobuf:"bytes,8,opt,name=unscheduled_time_zone,json=unscheduledTimeZone,proto3" json:"unscheduled_time_zone,omitempty"`
 	UnconfirmedTimeGap  *TimeGap `protobuf:"bytes,9,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The records of the archive stream up to this cursor have moved, and a replica may delete them.
+	MovedArchiveCursor uint64 `protobuf:"varint,10,opt,name=moved_archive_cursor,json=movedArchiveCursor,proto3" json:"moved_archive_cursor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DayState) Reset() {
@@ -1376,6 +1387,13 @@ func (x *DayState) GetUnconfirmedTimeGap() *TimeGap {
 		return x.UnconfirmedTimeGap
 	}
 	return nil
+}
+
+func (x *DayState) GetMovedArchiveCursor() uint64 {
+	if x != nil {
+		return x.MovedArchiveCursor
+	}
+	return 0
 }
 
 // LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
@@ -1647,7 +1665,9 @@ type DaySeal struct {
 	// The last batch that was read for the statements.
 	LastCursor uint64 `protobuf:"varint,7,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
 	// The consecutive parts of an index that is too large for one record.
-	IndexParts    []*ArchiveLocation `protobuf:"bytes,80,rep,name=index_parts,json=indexParts,proto3" json:"index_parts,omitempty"`
+	IndexParts []*ArchiveLocation `protobuf:"bytes,80,rep,name=index_parts,json=indexParts,proto3" json:"index_parts,omitempty"`
+	// Set by DayCommand.mark_moved.
+	IsMoved       bool `protobuf:"varint,8,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,6 +1758,13 @@ func (x *DaySeal) GetIndexParts() []*ArchiveLocation {
 	return nil
 }
 
+func (x *DaySeal) GetIsMoved() bool {
+	if x != nil {
+		return x.IsMoved
+	}
+	return false
+}
+
 // DayCommand is sent by a gateway.
 type DayCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1752,6 +1779,7 @@ type DayCommand struct {
 	//	*DayCommand_EndReapplication
 	//	*DayCommand_StoreTimeZone
 	//	*DayCommand_ConfirmTime
+	//	*DayCommand_MarkMoved
 	Kind isDayCommand_Kind `protobuf_oneof:"kind"`
 	// Asks ledger 1 to keep a new close or schedule in unrecorded_actions. A gateway of release 0.3.0 records the action
 	// by itself. From version 4 on, it is not compared when request_id is reused.
@@ -1878,6 +1906,15 @@ func (x *DayCommand) GetConfirmTime() *ConfirmTimeRequest {
 	return nil
 }
 
+func (x *DayCommand) GetMarkMoved() *DaySeal {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_MarkMoved); ok {
+			return x.MarkMoved
+		}
+	}
+	return nil
+}
+
 func (x *DayCommand) GetStoresAction() bool {
 	if x != nil {
 		return x.StoresAction
@@ -1931,6 +1968,11 @@ type DayCommand_ConfirmTime struct {
 	ConfirmTime *ConfirmTimeRequest `protobuf:"bytes,7,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
 }
 
+type DayCommand_MarkMoved struct {
+	// From version 7 on: the day with this date and index_sha256 has a verified copy in the backup's location.
+	MarkMoved *DaySeal `protobuf:"bytes,20,opt,name=mark_moved,json=markMoved,proto3,oneof"`
+}
+
 func (*DayCommand_Advance) isDayCommand_Kind() {}
 
 func (*DayCommand_PayDue) isDayCommand_Kind() {}
@@ -1948,6 +1990,8 @@ func (*DayCommand_EndReapplication) isDayCommand_Kind() {}
 func (*DayCommand_StoreTimeZone) isDayCommand_Kind() {}
 
 func (*DayCommand_ConfirmTime) isDayCommand_Kind() {}
+
+func (*DayCommand_MarkMoved) isDayCommand_Kind() {}
 
 // ClosePayments is the progress of a ledger's payments for the day that is BEGUN.
 type ClosePayments struct {
@@ -2702,7 +2746,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\x127\n" +
 	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\x12'\n" +
 	"\x05actor\x18\x06 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12/\n" +
-	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\"\xf6\x02\n" +
+	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\"\x91\x03\n" +
 	"\x11BusinessDayLedger\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12$\n" +
@@ -2714,7 +2758,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17previous_cut_off_cursor\x18\a \x01(\x04R\x14previousCutOffCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\b \x01(\x04R\n" +
 	"lastCursor\x12*\n" +
-	"\x11next_after_cursor\x18\t \x01(\x04R\x0fnextAfterCursor\"\xda\x01\n" +
+	"\x11next_after_cursor\x18\t \x01(\x04R\x0fnextAfterCursor\x12\x19\n" +
+	"\bis_moved\x18\n" +
+	" \x01(\bR\aisMoved\"\xda\x01\n" +
 	"\tDayTotals\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
@@ -2794,7 +2840,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\xbc\x04\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\xee\x04\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
@@ -2806,7 +2852,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x14last_action_batch_id\x18Q \x01(\x04R\x11lastActionBatchId\x121\n" +
 	"\ttime_zone\x18\a \x01(\v2\x14.cervane.v1.TimeZoneR\btimeZone\x122\n" +
 	"\x15unscheduled_time_zone\x18\b \x01(\tR\x13unscheduledTimeZone\x12E\n" +
-	"\x14unconfirmed_time_gap\x18\t \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\"S\n" +
+	"\x14unconfirmed_time_gap\x18\t \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\x120\n" +
+	"\x14moved_archive_cursor\x18\n" +
+	" \x01(\x04R\x12movedArchiveCursor\"S\n" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
@@ -2831,7 +2879,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\x12/\n" +
 	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\x12%\n" +
 	"\x0fpays_at_cut_off\x18S \x01(\bR\fpaysAtCutOff\x12*\n" +
-	"\x11has_absent_ledger\x18\x0e \x01(\bR\x0fhasAbsentLedger\"\xcf\x02\n" +
+	"\x11has_absent_ledger\x18\x0e \x01(\bR\x0fhasAbsentLedger\"\xea\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2843,7 +2891,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vlast_cursor\x18\a \x01(\x04R\n" +
 	"lastCursor\x12<\n" +
 	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
-	"indexParts\"\xbb\x04\n" +
+	"indexParts\x12\x19\n" +
+	"\bis_moved\x18\b \x01(\bR\aisMoved\"\xf1\x04\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
@@ -2854,7 +2903,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12-\n" +
 	"\x11end_reapplication\x18R \x01(\bH\x00R\x10endReapplication\x12>\n" +
 	"\x0fstore_time_zone\x18\x06 \x01(\v2\x14.cervane.v1.TimeZoneH\x00R\rstoreTimeZone\x12C\n" +
-	"\fconfirm_time\x18\a \x01(\v2\x1e.cervane.v1.ConfirmTimeRequestH\x00R\vconfirmTime\x12#\n" +
+	"\fconfirm_time\x18\a \x01(\v2\x1e.cervane.v1.ConfirmTimeRequestH\x00R\vconfirmTime\x124\n" +
+	"\n" +
+	"mark_moved\x18\x14 \x01(\v2\x13.cervane.v1.DaySealH\x00R\tmarkMoved\x12#\n" +
 	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
 	"\x04kind\"\x8e\x02\n" +
 	"\rClosePayments\x12\x12\n" +
@@ -3008,17 +3059,18 @@ var file_cervane_v1_days_proto_depIdxs = []int32{
 	23, // 27: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
 	7,  // 28: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
 	24, // 29: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
-	10, // 30: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 31: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	26, // 32: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	14, // 33: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	17, // 34: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	15, // 35: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 30: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
+	10, // 31: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 32: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	26, // 33: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	14, // 34: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	17, // 35: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	15, // 36: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -3039,6 +3091,7 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_EndReapplication)(nil),
 		(*DayCommand_StoreTimeZone)(nil),
 		(*DayCommand_ConfirmTime)(nil),
+		(*DayCommand_MarkMoved)(nil),
 	}
 	file_cervane_v1_days_proto_msgTypes[23].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),

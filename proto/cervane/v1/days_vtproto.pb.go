@@ -153,6 +153,16 @@ func (m *BusinessDayLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMoved {
+		i--
+		if m.IsMoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.NextAfterCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAfterCursor))
 		i--
@@ -1040,6 +1050,11 @@ func (m *DayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.MovedArchiveCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedArchiveCursor))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UnconfirmedTimeGap != nil {
 		size, err := m.UnconfirmedTimeGap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1382,6 +1397,16 @@ func (m *DaySeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.IsMoved {
+		i--
+		if m.IsMoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LastCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCursor))
 		i--
@@ -1616,6 +1641,27 @@ func (m *DayCommand_ConfirmTime) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *DayCommand_MarkMoved) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DayCommand_MarkMoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MarkMoved != nil {
+		size, err := m.MarkMoved.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2417,6 +2463,9 @@ func (m *BusinessDayLedger) SizeVT() (n int) {
 	if m.NextAfterCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAfterCursor))
 	}
+	if m.IsMoved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2787,6 +2836,9 @@ func (m *DayState) SizeVT() (n int) {
 		l = m.UnconfirmedTimeGap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MovedArchiveCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedArchiveCursor))
+	}
 	if len(m.UnrecordedActions) > 0 {
 		for _, e := range m.UnrecordedActions {
 			l = e.SizeVT()
@@ -2916,6 +2968,9 @@ func (m *DaySeal) SizeVT() (n int) {
 	if m.LastCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCursor))
 	}
+	if m.IsMoved {
+		n += 2
+	}
 	if len(m.IndexParts) > 0 {
 		for _, e := range m.IndexParts {
 			l = e.SizeVT()
@@ -3023,6 +3078,18 @@ func (m *DayCommand_ConfirmTime) SizeVT() (n int) {
 	if m.ConfirmTime != nil {
 		l = m.ConfirmTime.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *DayCommand_MarkMoved) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MarkMoved != nil {
+		l = m.MarkMoved.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -3850,6 +3917,26 @@ func (m *BusinessDayLedger) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6245,6 +6332,25 @@ func (m *DayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedArchiveCursor", wireType)
+			}
+			m.MovedArchiveCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedArchiveCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedActions", wireType)
@@ -7085,6 +7191,26 @@ func (m *DaySeal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoved = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexParts", wireType)
@@ -7455,6 +7581,47 @@ func (m *DayCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &DayCommand_ConfirmTime{ConfirmTime: v}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkMoved", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*DayCommand_MarkMoved); ok {
+				if err := oneof.MarkMoved.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DaySeal{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &DayCommand_MarkMoved{MarkMoved: v}
 			}
 			iNdEx = postIndex
 		case 80:

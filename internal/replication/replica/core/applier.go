@@ -205,6 +205,9 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64, skipped
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
 		history.ExpireIDs(entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS)
 	}
+	if releaser, isReleaser := a.config.StateMachine.(machine.ArchiveReleaser); isReleaser {
+		history.ReleaseRecords(machine.StreamArchive, releaser.GetReleasedArchiveCursor())
+	}
 	if err := a.raiseVersion(entry.Version); err != nil {
 		return nil, err
 	}

@@ -158,7 +158,8 @@ func (h *History) EndEntry() error {
 	var hasExpiredSegment [machine.StreamCount]bool
 	for stream := range machine.StreamCount {
 		h.writers[stream].publishRecord(&h.streams[stream], h.options.TailBytes, h.entry.timeMS)
-		hasExpiredSegment[stream] = h.streams[stream].hasExpiredSegment(stream.GetHorizonMS(h.entry.horizonMS))
+		hasExpiredSegment[stream] = h.streams[stream].hasExpiredSegment(
+			stream.GetHorizonMS(h.entry.horizonMS), h.writers[stream].releasedCursor)
 	}
 	h.moveToLocked(h.entry)
 	isMemtableFull := h.getActiveMemtable().sizeBytes >= h.options.MemtableBytes

@@ -81,14 +81,21 @@ func (s *stream) findSegment(cursor uint64) segment {
 	return s.segments[sort.Search(len(s.segments), hasLaterRecord)]
 }
 
-// hasExpiredSegment reports whether all records of the oldest segment precede horizonMS.
-func (s *stream) hasExpiredSegment(horizonMS int64) bool {
-	return len(s.segments) > 0 && s.segments[0].newestTimeMS < horizonMS
+// hasExpiredSegment reports whether all records of the oldest segment precede horizonMS, or none follows releasedCursor.
+func (s *stream) hasExpiredSegment(horizonMS int64, releasedCursor uint64) bool {
+	return len(s.segments) > 0 && (s.segments[0].newestTimeMS < horizonMS || s.segments[0].getLastCursor() <= releasedCursor)
+}
+
+// ReleaseRecords lets the history delete the records of streamID up to cursor, which the state machine no longer reads.
+// It is not stored, so the applying goroutine repeats it in each entry.
+func (h *History) ReleaseRecords(streamID machine.Stream, cursor uint64) {
+	h.writers[streamID].releasedCursor = cursor
 }
 
 // streamWriter is the applying goroutine's state for one stream.
 type streamWriter struct {
-	unpublished *record
+	unpublished    *record
+	releasedCursor uint64
 	// trimmedCount records have left the tail since its array was last copied.
 	tailBytes, trimmedCount int
 	// queued has the records that no write has taken yet.

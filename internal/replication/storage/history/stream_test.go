@@ -50,3 +50,26 @@ func TestCheckpointDefersItsWritesAndExcludesLaterRecords(t *testing.T) {
 	history.Restore(checkpoint)
 	requireRecordsWithoutGap(t, history, 20)
 }
+
+func TestReleasedRecordsLeaveTheDiskAndLaterOnesStay(t *testing.T) {
+	options := Options{MemtableBytes: 1 << 20, SegmentBytes: 1 << 30, Synchronous: true}
+	history := createHistory(t, vfs.NewMem(), "/files", options)
+	archive := &history.streams[machine.StreamArchive]
+	for cursor := uint64(1); cursor <= 100; cursor++ {
+		history.BeginEntry(cursor, int64(cursor), 0)
+		releasedCursor := max(cursor, 10) - 10
+		history.ReleaseRecords(machine.StreamArchive, releasedCursor)
+		history.Append(machine.StreamArchive, make([]byte, minTailBytes))
+		requireNoError(t, history.EndEntry())
+		if archive.deletedCursor > releasedCursor || archive.deletedCursor+25 < cursor {
+			t.Fatalf("cursor=%d: deleted_cursor=%d, expected a little below %d", cursor, archive.deletedCursor, releasedCursor)
+		}
+	}
+	finish := history.BeginCheckpoint()
+	checkpoint, err := finish()
+	requireNoError(t, err)
+	history.Restore(checkpoint)
+	if record, err := history.GetReader().GetRecord(machine.StreamArchive, 91); err != nil || record == nil {
+		t.Errorf("the first unreleased record has size=%d and error=%v, expected size=%d", len(record), err, minTailBytes)
+	}
+}

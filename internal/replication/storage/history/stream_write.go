@@ -12,7 +12,8 @@ type recordWrite struct {
 	records        []record
 	allowsColumnar bool
 	// horizonMS is that of the stream. With 0, no segment expires.
-	horizonMS int64
+	horizonMS      int64
+	releasedCursor uint64
 	// Unless isFlush, a columnar encoder may keep blocks for a later write.
 	isFlush bool
 	// captured, unless nil, receives the stream's segments after the write, with a reference to each file.
@@ -55,7 +56,7 @@ func (h *History) writeRecords(writer *streamWriter, target *stream) error {
 // startRecordWrite runs write with the queued records of writer, after its earlier writes.
 func (h *History) startRecordWrite(writer *streamWriter, target *stream, write recordWrite) *worker {
 	write.records, write.allowsColumnar = writer.queued, h.allowsColumnar
-	writer.queued, writer.queuedBytes = nil, 0
+	write.releasedCursor, writer.queued, writer.queuedBytes = writer.releasedCursor, nil, 0
 	writer.lastWrite = h.runFlush(writer.lastWrite, func() error {
 		return h.runRecordWrite(&writer.segments, target, write)
 	})
@@ -66,7 +67,8 @@ func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordW
 	h.selectSegmentKind(w, write)
 	// A segment is deleted whole, so it ends once its first block has expired.
 	if w.activeFile != nil &&
-		(w.activeFile.GetSize() >= h.options.SegmentBytes || w.activeStartTimeMS < write.horizonMS) {
+		(w.activeFile.GetSize() >= h.options.SegmentBytes || w.activeStartTimeMS < write.horizonMS ||
+			target.segments[len(target.segments)-1].lastCursors[0] <= write.releasedCursor) {
 		// No block may refer to another segment, so the waiting ones go to this one.
 		if w.hasWaitingBlocks() {
 			write.isFlush = true
@@ -78,7 +80,7 @@ func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordW
 	if err := h.appendRecordBlocks(w, target); err != nil {
 		return err
 	}
-	if target.hasExpiredSegment(write.horizonMS) && target.segments[0].file != w.activeFile {
+	if target.hasExpiredSegment(write.horizonMS, write.releasedCursor) && target.segments[0].file != w.activeFile {
 		h.deleteOldestSegment(target)
 	}
 	if write.captured != nil {

@@ -1,6 +1,7 @@
 package days
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -28,6 +29,7 @@ type indexKey struct {
 // dayArchive reads the ledgers' archives. It caches only what is closed, which changes only after a ledger's loss of data.
 type dayArchive struct {
 	environment closing.Environment
+	moved       *movedDays
 
 	mutex sync.Mutex
 	// closedDays is in date order, and calendar has their seals.
@@ -78,13 +80,13 @@ func (a *dayArchive) readContent(ctx context.Context, date string, ledger uint32
 	if rejection != nil {
 		return nil, rejection
 	}
-	response, err := a.readRange(ctx, ledger, locations, 0, math.MaxUint64)
+	response, err := a.readRange(ctx, date, ledger, locations, 0, math.MaxUint64)
 	return response.GetContent(), err
 }
 
 // readRange returns up to maxBytes, from offset on, of the concatenated content of locations.
 func (a *dayArchive) readRange(
-	ctx context.Context, ledger uint32, locations []*pb.ArchiveLocation, offset, maxBytes uint64,
+	ctx context.Context, date string, ledger uint32, locations []*pb.ArchiveLocation, offset, maxBytes uint64,
 ) (*pb.GetArchiveBlockResponse, error) {
 	response := &pb.GetArchiveBlockResponse{}
 	var totalBytes uint64
@@ -98,12 +100,11 @@ func (a *dayArchive) readRange(
 		part := &pb.ArchiveLocation{
 			Cursor: location.Cursor, Offset: location.Offset + uint32(skippedBytes), Size: uint32(size),
 		}
-		query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: part}}}
-		result, err := a.environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: query})
+		content, err := a.readLocation(ctx, date, ledger, part)
 		if err != nil {
 			return nil, err
 		}
-		response.Content = append(response.Content, result.Day.GetContent()...)
+		response.Content = append(response.Content, content...)
 	}
 	if offset > totalBytes {
 		return nil, pb.NewError(apierror.InvalidArgument, "offset=%d, expected at most %d", offset, totalBytes)
@@ -112,6 +113,27 @@ func (a *dayArchive) readRange(
 		response.NextOffset = end
 	}
 	return response, nil
+}
+
+// readLocation asks the ledger first, which says so if the day has moved. The read thus also rechecks the caller's token.
+func (a *dayArchive) readLocation(ctx context.Context, date string, ledger uint32, location *pb.ArchiveLocation) ([]byte, *pb.Error) {
+	content, err := readFromLedger(ctx, a.environment, ledger, location)
+	if err.GetCode() != apierror.CursorExpired {
+		return content, err
+	}
+	seal, err := a.findSeal(ctx, date, ledger)
+	if err != nil {
+		return nil, err
+	}
+	return a.moved.readLocation(ctx, seal, ledger, location)
+}
+
+func readFromLedger(
+	ctx context.Context, environment closing.Environment, ledger uint32, location *pb.ArchiveLocation,
+) ([]byte, *pb.Error) {
+	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: location}}}
+	result, err := environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: query})
+	return result.GetDay().GetContent(), err
 }
 
 // findLocations returns the consecutive parts of a block or of the index.
@@ -192,6 +214,13 @@ func (a *dayArchive) getIndex(ctx context.Context, date string, ledger uint32) (
 	if err != nil {
 		return nil, convertArchiveError(err)
 	}
+	// The backup's location is not trusted.
+	if seal, err := a.findSeal(ctx, date, ledger); err != nil {
+		return nil, err
+	} else if !bytes.Equal(index.SHA256[:], seal.IndexSha256) {
+		return nil, pb.NewError(apierror.Internal, "the index of date=%s and ledger=%d has sha256=%x, expected %x",
+			date, ledger, index.SHA256, seal.IndexSha256)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.indexes == nil || len(a.indexes) >= maxCachedIndexes {
@@ -224,7 +253,7 @@ func (s *Service) GetArchiveBlock(
 	if request.Offset != nil {
 		maxBytes = archivePageBytes
 	}
-	return s.archive.readRange(ctx, request.Ledger, locations, request.GetOffset(), maxBytes)
+	return s.archive.readRange(ctx, request.Date, request.Ledger, locations, request.GetOffset(), maxBytes)
 }
 
 // GetArchiveSignature implements ClearingService.

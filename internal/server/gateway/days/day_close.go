@@ -94,6 +94,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.recordDayActionsPeriodically(ctx) })
+	tasks.Go(func() { s.moveDaysPeriodically(ctx) })
 	cutOffs := make(chan struct{}, 1)
 	tasks.Go(func() {
 		closer := closing.NewCloser(s.partialEnvironment, s.name)

@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Config describes the gateway of a Service.
@@ -21,6 +22,8 @@ type Config struct {
 	DataDirectory string
 	// SignContent is auth.Credentials.SignContent.
 	SignContent func(content []byte) (signature, certificate []byte, err error)
+	// GetDayStore is nil, or returns nil, if no day can move.
+	GetDayStore func() pb.DayStoreServiceClient
 	// Mover may be nil.
 	Mover      closing.Mover
 	Logger     *slog.Logger
@@ -44,6 +47,7 @@ type Service struct {
 	closedDate         prometheus.Gauge
 	failureCount       prometheus.Counter
 	awaitsConfirmation prometheus.Gauge
+	isMoveFailing      prometheus.Gauge
 }
 
 // NewService returns a service that advances no close until AdvanceClosesPeriodically is called.
@@ -54,13 +58,17 @@ func NewService(config Config, groups *groupclient.Cluster, actions *actions.Ser
 		name: config.Name, signContent: config.SignContent, logger: config.Logger, mover: config.Mover,
 		groups: groups, environment: environment, actions: actions, pageTokens: pageTokens,
 		partialEnvironment: &partialEnvironment{Environment: environment},
-		archive:            &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),
+		archive:            &dayArchive{environment: environment, moved: &movedDays{getStore: config.GetDayStore}},
+		closeRequests:      make(chan struct{}, 1),
 		closedDate: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",
 		}),
 		awaitsConfirmation: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "close_awaits_confirmation",
 			Help: "1 while no date closes by itself, because an operator has yet to confirm the time after a gap.",
+		}),
+		isMoveFailing: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "day_move_failing", Help: "1 if a closed day cannot move to the backup's location, or a moved one cannot be read there.",
 		}),
 		failureCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "close_failures_total", Help: "Errors of a close of day that are not retryable.",

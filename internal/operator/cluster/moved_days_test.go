@@ -1,0 +1,79 @@
+package cluster_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var movedDates = []string{"2026-03-02", "2026-03-03"}
+
+func readMovedStatement(t *testing.T, api *client.Client) (string, error) {
+	var file bytes.Buffer
+	err := api.WriteDayStatement(t.Context(), &pb.GetDayStatementRequest{
+		Participant: "alice", FromDate: movedDates[0], ThroughDate: movedDates[1], Format: pb.StatementFormat_STATEMENT_FORMAT_CSV,
+	}, &file)
+	return file.String(), err
+}
+
+func TestMovedDaysStayReadableAlsoAfterARestore(t *testing.T) {
+	t.Parallel()
+	profile := []string{"ledger_count=2", "finder_count=0", "replica_count=1"}
+	original := clustertest.Start(t, profile...)
+	api, location := original.NewOperatorClient(), objectstore.Location{Address: t.TempDir()}
+	for _, date := range movedDates {
+		deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: date, Amount: 5}
+		requireNoError(t, dropResult(api.Deposit(t.Context(), deposit)))
+		requireNoError(t, dropResult(api.CloseDayAndWait(t.Context(), &pb.CloseDayRequest{Date: date})))
+	}
+	expected, err := readMovedStatement(t, api)
+	requireNoError(t, err)
+	requireStatement := func(api *client.Client) {
+		t.Helper()
+		if actual, err := readMovedStatement(t, api); err != nil || actual != expected {
+			t.Fatalf("the statement is %q with error=%v, expected %q", actual, err, expected)
+		}
+		requireNoError(t, dropResult(days.VerifyDays(t.Context(), api.ReadArchive, movedDates)))
+	}
+
+	settings := config.Backup{Location: location, Interval: time.Second, Retention: time.Hour, MoveDaysAfter: time.Millisecond}
+	requireNoError(t, recovery.EnableBackup(t.Context(), original.Access, settings))
+	clustertest.WaitUntil(t, func() error {
+		if bounds := recovery.ListMovedDayBounds(t.Context(), original.Access); len(bounds) < 4 {
+			return fmt.Errorf("moved days=%v, expected two of each ledger", bounds)
+		}
+		return nil
+	})
+	requireStatement(api)
+	waitForCut(t, original.Access)
+	source := recovery.Source{Location: location, KeyFile: recovery.GetKeyFile(original.Access)}
+	original.Kill()
+
+	directory := t.TempDir()
+	restoreState(t, openBackup(t, source), time.Time{}, directory, cluster.Deployment{})
+	restored := clustertest.StartInDirectory(t, directory, profile...)
+	newLocation := enableBackup(t, restored.Access, objectstore.Location{Address: t.TempDir()}).Location
+	waitForCut(t, restored.Access)
+	if err := recovery.CheckMovedDays(t.Context(), restored.Access); err == nil || !strings.Contains(err.Error(), "copy-days") {
+		t.Errorf("CheckMovedDays returned %v, expected an error that names copy-days", err)
+	}
+	requireNoError(t, dropResult(recovery.CopyMovedDays(t.Context(), restored.Access, source)))
+	requireNoError(t, os.RemoveAll(filepath.Join(location.Address, "days")))
+	requireStatement(restored.NewOperatorClient())
+	if names, _ := filepath.Glob(filepath.Join(newLocation.Address, "days", "*")); len(names) != 8 {
+		t.Errorf("the new location has records=%q, expected an index and blocks for each ledger and day", names)
+	}
+}

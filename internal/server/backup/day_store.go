@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const dayDirectory = "days"
+
+// dayRecordName keeps a caller from the backup's other objects.
+var dayRecordName = regexp.MustCompile(`^[0-9-]{10}-ledger-[0-9]{1,2}-[0-9a-f]{16}-[0-9]{1,20}$`)
+
+// ListDayRecords returns each pb.DayRecord.name in the location.
+func (r *Repository) ListDayRecords(ctx context.Context) ([]string, error) {
+	names, err := r.objects.ListObjects(ctx, dayDirectory)
+	for index, name := range names {
+		names[index] = strings.TrimPrefix(name, dayDirectory+"/")
+	}
+	return names, err
+}
+
+// GetDayRecord returns fs.ErrNotExist for a missing record.
+func (r *Repository) GetDayRecord(ctx context.Context, name string) ([]byte, error) {
+	return r.getDecrypted(ctx, dayDirectory+"/"+name)
+}
+
+// dayStore is what the DayService needs of a Runner's files.
+type dayStore struct {
+	repository *Repository
+	moveAfter  time.Duration
+}
+
+// DayService implements pb.DayStoreServiceServer. The gateways thus need neither the location's credentials nor its key.
+type DayService struct {
+	pb.UnimplementedDayStoreServiceServer
+	Runner *Runner
+	// Authorize returns a gRPC status unless the caller may read and write every statement.
+	Authorize func(ctx context.Context) error
+}
+
+// GetDayStorePolicy implements the day store service.
+func (s *DayService) GetDayStorePolicy(ctx context.Context, _ *pb.GetDayStorePolicyRequest) (*pb.DayStorePolicy, error) {
+	if err := s.Authorize(ctx); err != nil {
+		return nil, err
+	}
+	policy := &pb.DayStorePolicy{}
+	if store := s.Runner.dayStore.Load(); store != nil {
+		policy.MoveAfterMs = store.moveAfter.Milliseconds()
+	}
+	return policy, nil
+}
+
+func (s *DayService) getRepository(ctx context.Context, name string) (*Repository, error) {
+	store := s.Runner.dayStore.Load()
+	switch err := s.Authorize(ctx); {
+	case err != nil:
+		return nil, err
+	case !dayRecordName.MatchString(name):
+		return nil, status.Errorf(codes.InvalidArgument, "name=%.80q, expected DATE-ledger-NUMBER-DIGEST-CURSOR", name)
+	case store == nil:
+		return nil, status.Error(codes.FailedPrecondition, `the cluster has no continuous backup; see "cervane backup enable"`)
+	}
+	return store.repository, nil
+}
+
+// PutDayRecord implements the day store service.
+func (s *DayService) PutDayRecord(ctx context.Context, record *pb.DayRecord) (*pb.PutDayRecordResponse, error) {
+	repository, err := s.getRepository(ctx, record.Name)
+	if err == nil {
+		err = repository.CheckDescriptor(ctx)
+	}
+	if err == nil {
+		err = repository.putEncrypted(ctx, dayDirectory+"/"+record.Name, record.Content)
+	}
+	return &pb.PutDayRecordResponse{}, err
+}
+
+// GetDayRecord implements the day store service.
+func (s *DayService) GetDayRecord(ctx context.Context, request *pb.GetDayRecordRequest) (*pb.DayRecord, error) {
+	repository, err := s.getRepository(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := repository.GetDayRecord(ctx, request.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, status.Errorf(codes.NotFound, `the backup's location lacks %s/%s; if it is in an earlier one, run "cervane backup copy-days"`,
+			dayDirectory, request.Name)
+	}
+	return &pb.DayRecord{Name: request.Name, Content: content}, err
+}
+
+// StoreDayRecord stores record, and returns nil only once it has read the same content back from the location.
+func StoreDayRecord(ctx context.Context, store pb.DayStoreServiceClient, record *pb.DayRecord) error {
+	if _, err := store.PutDayRecord(ctx, record); err != nil {
+		return err
+	}
+	stored, err := store.GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: record.Name})
+	if err == nil && !bytes.Equal(stored.Content, record.Content) {
+		return fmt.Errorf("the backup's location returns another content for %s/%s than it was given", dayDirectory, record.Name)
+	}
+	return err
+}
