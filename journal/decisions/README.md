@@ -65,6 +65,7 @@
 - [Log storage](log-storage.md)
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
+- [The fixed cost of messages](message-overhead.md)
 - [Sealed days move to the backup's location](moved-days.md)
 - [Moving cash between ledgers](moves.md)
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)

@@ -14,7 +14,7 @@ const (
 	limitedGrowthPercent = 20
 	// A small heap may grow by what the process allocates in collectionInterval,
 	// within these limits. It would otherwise be collected many times a second under load.
-	collectionInterval                 = 2 * time.Second
+	collectionInterval                 = 6 * time.Second
 	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
 	// A costly collection raises the upper limit. A busy shard leader or gateway scans 40 to 80 MiB.
 	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20

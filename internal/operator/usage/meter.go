@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -12,7 +13,9 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-const usageSampleInterval = time.Second
+// maxSampleAge lets a caller of GetUsage that asks each second replace the meter's own samples. A sample of all nodes
+// each second costs a tenth of what an idle cluster does.
+const maxSampleAge = 1100 * time.Millisecond
 
 // Usage is what a set of nodes has consumed since its meter started.
 type Usage struct {
@@ -30,13 +33,15 @@ type Report struct {
 }
 
 // Meter accounts for the CPU time and memory of every node, across
-// restarts, by asking each node once a second. A killed process loses the CPU
+// restarts, by asking each node about once a second. A killed process loses the CPU
 // time since its last sample.
 type Meter struct {
 	access    *cluster.Access
 	startTime time.Time
 	cancel    context.CancelFunc
 	sampler   sync.WaitGroup
+	// sampledAt is the time.Duration from startTime to the start of the last sample.
+	sampledAt atomic.Int64
 
 	mutex       sync.Mutex
 	lastSamples map[config.NodeID]cpuSample
@@ -62,8 +67,10 @@ func StartMeter(ctx context.Context, access *cluster.Access) *Meter {
 	ctx, meter.cancel = context.WithCancel(ctx)
 	meter.takeSample(ctx)
 	meter.sampler.Go(func() {
-		for wait.SleepUnlessDone(ctx, usageSampleInterval) {
-			meter.takeSample(ctx)
+		for wait.SleepUnlessDone(ctx, maxSampleAge-meter.getSampleAge()) {
+			if meter.getSampleAge() >= maxSampleAge {
+				meter.takeSample(ctx)
+			}
 		}
 	})
 	return meter
@@ -84,7 +91,12 @@ func (m *Meter) Stop() {
 	m.sampler.Wait()
 }
 
+func (m *Meter) getSampleAge() time.Duration {
+	return time.Since(m.startTime) - time.Duration(m.sampledAt.Load())
+}
+
 func (m *Meter) takeSample(ctx context.Context) {
+	m.sampledAt.Store(int64(time.Since(m.startTime)))
 	statuses := m.access.GetNodeStatuses(ctx, m.access.Config.Settings.ListNodeIDs())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -76,7 +76,7 @@ type peerConnection struct {
 }
 
 func (h *handshaker) newPeerConnection(raw net.Conn, pingInterval time.Duration) *peerConnection {
-	c := &peerConnection{socket: &socket{Conn: raw}, network: h.network, silence: silenceWatch{
+	c := &peerConnection{socket: &socket{Conn: wrapRawSocket(raw)}, network: h.network, silence: silenceWatch{
 		pingInterval: pingInterval, startedAt: time.Now(),
 	}}
 	c.silence.getAcknowledgedBytes = func() (byteCount uint64) {

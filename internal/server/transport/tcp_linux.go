@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,7 +10,7 @@ import (
 
 // controlSocket does nothing unless raw is an open TCP connection.
 func controlSocket(raw net.Conn, use func(descriptor int)) {
-	if tcp, isTCP := raw.(*net.TCPConn); isTCP {
+	if tcp, isTCP := raw.(syscall.Conn); isTCP {
 		if control, err := tcp.SyscallConn(); err == nil {
 			_ = control.Control(func(descriptor uintptr) { use(int(descriptor)) })
 		}
