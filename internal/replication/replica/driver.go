@@ -152,6 +152,9 @@ func (n *Node) runTasks() {
 			startedAt, count := time.Now(), 0
 			var position core.Position
 			for ; count < len(backlog) && (count == 0 || time.Since(startedAt) < reportInterval); count++ {
+				if next := count + 1; next < len(backlog) && backlog[next].IsWorthDecodingAhead() {
+					go backlog[next].DecodeAhead()
+				}
 				position = n.runTask(backlog[count], pacer)
 			}
 			n.stages.takenTaskCount.Add(int64(-count))

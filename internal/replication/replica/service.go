@@ -26,6 +26,7 @@ type service struct {
 	// queryMutex lets one query at a time contend for the state lock, so an entry waits for at most one.
 	queryMutex  sync.Mutex
 	streamOrder streamOrder
+	reductions  [machine.StreamCount]reductionCache
 }
 
 // allowNodes admits every role of the node network. State machines decide what

@@ -54,7 +54,7 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 			}
 			if reduce := n.config.Hooks.ReduceRecord; request.GetReduced() && reduce != nil {
 				for _, record := range records {
-					record.Data = reduce(record.Data)
+					record.Data = s.reductions[request.GetStream()].reduceRecord(record, reduce)
 				}
 			}
 			isHeartbeatDue := (cursor == CursorTip || cursor <= index) && time.Since(lastSentAt) >= heartbeatInterval

@@ -10,7 +10,7 @@ import (
 const (
 	applyLoadInterval = 250 * time.Millisecond
 	// These are shares of an interval. Workers about halve the share, so they seldom alternate.
-	workerStartShare, workerStopShare = 0.7, 0.3
+	workerStartShare, workerStopShare = 0.85, 0.45
 	// minWorkerPayloadBytes take about two milliseconds to apply, and a worker may take one to start.
 	minWorkerPayloadBytes = 128 << 10
 	// maxWorkerCount workers keep up with the apply loop.

@@ -12,11 +12,11 @@ func TestLedgerUsesWorkersOnlyWhileBusy(t *testing.T) {
 		busyPercent, payloadBytes int
 		expected                  bool
 	}{
-		{busyPercent: 50, payloadBytes: 1 << 20, expected: false},
-		{busyPercent: 80, payloadBytes: 1 << 20, expected: true},
-		{busyPercent: 80, payloadBytes: 1 << 10, expected: false},
-		{busyPercent: 40, payloadBytes: 1 << 20, expected: true},
-		{busyPercent: 20, payloadBytes: 1 << 20, expected: false},
+		{busyPercent: 80, payloadBytes: 1 << 20, expected: false},
+		{busyPercent: 90, payloadBytes: 1 << 20, expected: true},
+		{busyPercent: 90, payloadBytes: 1 << 10, expected: false},
+		{busyPercent: 50, payloadBytes: 1 << 20, expected: true},
+		{busyPercent: 40, payloadBytes: 1 << 20, expected: false},
 	} {
 		const entryInterval = 20 * time.Millisecond
 		var actual bool

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,9 @@ const entryOverheadBytes = 512
 // one byte of snapshot for two of log, whatever the size of its state.
 const baseStateBytes = 16 << 20
 
+// minDecodedAheadBytes of an entry take about half a millisecond to decompress.
+const minDecodedAheadBytes = 64 << 10
+
 type taskKind uint8
 
 const (
@@ -36,7 +40,24 @@ type Task struct {
 	entry    *raftpb.Entry
 	commands []Command
 	reads    []ReadBarrier
+	// decodeEntry decodes the data of entry at its first call.
+	decodeEntry func() (*pb.LogEntry, error)
 }
+
+// newApplyTask takes the requests of entry if this member has proposed it, and nil otherwise.
+func newApplyTask(entry *raftpb.Entry, requests []*pb.LoggedRequest) Task {
+	return Task{kind: taskApply, entry: entry, decodeEntry: sync.OnceValues(func() (*pb.LogEntry, error) {
+		return decodeEntryWith(entry.GetData(), requests)
+	})}
+}
+
+// IsWorthDecodingAhead reports whether DecodeAhead saves the Applier more time than a goroutine costs.
+func (t Task) IsWorthDecodingAhead() bool {
+	return t.kind == taskApply && len(t.commands) == 0 && len(t.entry.GetData()) >= minDecodedAheadBytes
+}
+
+// DecodeAhead may run concurrently with the Applier, which reports a failure.
+func (t Task) DecodeAhead() { _, _ = t.decodeEntry() }
 
 // ApplierConfig connects an Applier to its state machine. replica.Hooks
 // documents the hooks, which may be nil.
@@ -90,7 +111,7 @@ func (a *Applier) Run(task Task) (complete func(), err error) {
 		if task.entry.GetIndex() <= a.position.Index {
 			return task.Fail, nil
 		}
-		responses, err := a.applyEntry(task.entry, len(task.commands) > 0)
+		responses, err := a.applyEntry(task)
 		if err != nil {
 			return task.Fail, fmt.Errorf("apply entry at index=%d: %w", task.entry.GetIndex(), err)
 		}
@@ -124,7 +145,8 @@ func (t Task) Fail() {
 	}
 }
 
-func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]byte, error) {
+func (a *Applier) applyEntry(task Task) ([][]byte, error) {
+	raftEntry := task.entry
 	a.position.Index, a.position.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
 	a.bytesSinceSnapshot += int64(countEntryBytes(raftEntry))
 	history := a.store.History
@@ -141,7 +163,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	if err := a.checkVersion(version); err != nil {
 		return nil, err
 	}
-	logEntry, err := decodeEntry(raftEntry.GetData())
+	logEntry, err := task.decodeEntry()
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +181,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		TimeMS:         a.position.TimeMS,
 		Entropy:        [entropyBytes]byte(logEntry.GetEntropy()),
 		Requests:       make([]machine.Request, len(logEntry.GetRequests())),
-		NeedsResponses: needsResponses,
+		NeedsResponses: len(task.commands) > 0,
 		FollowsLoss:    a.position.followsLoss(version),
 
 		LossAcceptedBeforeMS: getLossAcceptedBeforeMS(a.position.Term),

@@ -44,8 +44,9 @@ type batch struct {
 	sealedAt time.Duration
 	commands []Command
 	bytes    int
-	// position is set when the batch is proposed.
+	// position and requests are those of the batch's entry, once it is proposed.
 	position logPosition
+	requests []*pb.LoggedRequest
 }
 
 // batcher holds a leader's batches from admission to completion.
@@ -198,6 +199,7 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	}
 	c.addUnloggedSettings(logEntry)
 	c.lease.markEntry(logEntry)
+	sealed.requests = logEntry.Requests
 	return encodeEntry(c.GetLoggedVersion(), logEntry)
 }
 

@@ -31,12 +31,17 @@ func encodeEntry(version uint8, logEntry *pb.LogEntry) []byte {
 }
 
 // decodeEntry takes data of a known version. The payloads of the result may refer to data.
-func decodeEntry(data []byte) (*pb.LogEntry, error) {
+func decodeEntry(data []byte) (*pb.LogEntry, error) { return decodeEntryWith(data, nil) }
+
+// decodeEntryWith decompresses nothing if it gets the entry's requests.
+func decodeEntryWith(data []byte, requests []*pb.LoggedRequest) (*pb.LogEntry, error) {
 	logEntry := &pb.LogEntry{}
 	if err := logEntry.UnmarshalVTUnsafe(data[1:]); err != nil {
 		return nil, err
 	}
-	if err := decompressRequests(logEntry); err != nil {
+	if len(requests) > 0 {
+		logEntry.Requests, logEntry.CompressedRequests = requests, nil
+	} else if err := decompressRequests(logEntry); err != nil {
 		return nil, err
 	}
 	// The settings outlast the entry, and must not keep it in memory.

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // hold is the earliest time at which this member may apply an entry.
@@ -91,7 +93,11 @@ func (c *Core) releaseEntries() {
 		if c.now.Monotonic < dueAt {
 			return
 		}
-		task := Task{kind: taskApply, entry: popFront(&c.pipeline.committed)}
+		var requests []*pb.LoggedRequest
+		if own != nil {
+			requests = own.requests
+		}
+		task := newApplyTask(popFront(&c.pipeline.committed), requests)
 		c.backlog.observeRelease(c.now.Monotonic, task.entry)
 		c.voting.observeRelease(task.entry)
 		c.observeRestartGap(task.entry)
