@@ -12,12 +12,13 @@ const (
 	// minRate postings a second are always admitted. It is twice the required peak, so no fault limits that load.
 	minRate = 10_000
 	// The limit equals the measured throughput when the delay exceeds the usual one by targetQueueDelay. It halves with
-	// each further halvingDelay, and is lifted below minQueueDelay.
-	targetQueueDelay = 500 * time.Millisecond
+	// each further halvingDelay. It applies above minQueueDelay, and until nothing has been refused for liftDelay.
+	targetQueueDelay = 400 * time.Millisecond
+	liftDelay        = time.Second
 	halvingDelay     = 800 * time.Millisecond
 	minQueueDelay    = 200 * time.Millisecond
-	// throughputWindow is the period over which the throughput is measured.
-	throughputWindow = 2 * time.Second
+	// The throughput is measured over throughputWindow. The capacity is its highest value in capacityWindow.
+	throughputWindow, capacityWindow = 2 * time.Second, 4 * time.Second
 	// The usual delay follows a lower one with this time constant.
 	usualDelayTimeConstant = 5 * time.Second
 	// maxSampleAge bounds the measured delay, and so the memory.
@@ -26,8 +27,8 @@ const (
 
 // sample is the gateway's progress at one answer of the finder.
 type sample struct {
-	time          time.Time
-	admittedCount int64
+	time                        time.Time
+	admittedCount, refusedCount int64
 	// cursors has the last posting that each ledger has confirmed. oldestAdmissionAt is the earliest admission among
 	// the postings that were confirmed since the previous sample, or time if there are none.
 	cursors           []uint64
@@ -92,23 +93,50 @@ func (c *controller) computeLimit(latest sample, status *pb.FinderStatus, minDel
 		return now.Sub(earlier.time) > maxSampleAge || earlier.submittedCount > latest.submittedCount
 	})
 	c.samples = append(c.samples, latest)
-	findSince := func(age time.Duration) sample {
-		return c.findSample(func(earlier sample) bool { return now.Sub(earlier.time) <= age })
-	}
 	c.delay, c.usualDelay = c.measureDelay(now, status), max(c.usualDelay, minDelay)
-	processedCount := findSince(c.delay).admittedCount
-	c.samples[len(c.samples)-1].processedCount = processedCount
+	c.samples[len(c.samples)-1].processedCount = c.findSampleOfAge(c.delay).admittedCount
 
-	limit, queueDelay := math.Inf(1), c.delay-c.usualDelay
-	if first := findSince(throughputWindow); queueDelay > minQueueDelay && now.After(first.time) {
-		throughput := float64(processedCount-first.processedCount) / now.Sub(first.time).Seconds()
-		limit = max(throughput*math.Exp2(float64(targetQueueDelay-queueDelay)/float64(halvingDelay)), minRate)
+	limit := math.Inf(1)
+	if c.delay-c.usualDelay > minQueueDelay || latest.refusedCount > c.findSampleOfAge(liftDelay).refusedCount {
+		limit = c.computeCongestedLimit()
 	}
 	if limit > minRate {
 		c.aboveMinRateAt = now
 	}
 	c.updateUsualDelay(now)
 	return limit
+}
+
+// findSampleOfAge returns the oldest sample that precedes the latest by at most maxAge.
+func (c *controller) findSampleOfAge(maxAge time.Duration) sample {
+	now := c.samples[len(c.samples)-1].time
+	return c.findSample(func(earlier sample) bool { return now.Sub(earlier.time) <= maxAge })
+}
+
+// measureThroughput returns the postings processed in a second, between two ages. It is 0 without two samples.
+func (c *controller) measureThroughput(firstAge, lastAge time.Duration) float64 {
+	first, last := c.findSampleOfAge(firstAge), c.findSampleOfAge(lastAge)
+	if !last.time.After(first.time) {
+		return 0
+	}
+	return float64(last.processedCount-first.processedCount) / last.time.Sub(first.time).Seconds()
+}
+
+// computeCongestedLimit steers the delay of the newest postings, which the measured one shows only a delay later.
+// A controller of the measured delay alone oscillates.
+func (c *controller) computeCongestedLimit() float64 {
+	if len(c.samples) == 1 {
+		return math.Inf(1)
+	}
+	// A short stall lowers the throughput, but not the capacity.
+	throughput, capacity := c.measureThroughput(throughputWindow, 0), float64(minRate)
+	for age := time.Duration(0); age < capacityWindow; age += throughputWindow / 2 {
+		capacity = max(capacity, c.measureThroughput(age+throughputWindow, age))
+	}
+	latest := c.samples[len(c.samples)-1]
+	drainTime := time.Duration(float64(latest.admittedCount-latest.processedCount) / capacity * float64(time.Second))
+	queueDelay := (c.delay+2*drainTime)/3 - c.usualDelay
+	return max(throughput*math.Exp2(float64(targetQueueDelay-queueDelay)/float64(halvingDelay)), minRate)
 }
 
 // updateUsualDelay adopts a delay that postings have even at minRate, because the load does not cause it.

@@ -39,10 +39,10 @@ type Limiter struct {
 
 	mutex sync.Mutex
 	// limit is in postings per second, or +Inf. nextAdmissionAt is when the admitted postings are within it.
-	limit           float64
-	nextAdmissionAt time.Time
-	admittedCount   int64
-	cursors         [config.MaxLedgerCount]uint64
+	limit                       float64
+	nextAdmissionAt             time.Time
+	admittedCount, refusedCount int64
+	cursors                     [config.MaxLedgerCount]uint64
 	// oldestAdmissionAt is that of the next sample, or zero.
 	oldestAdmissionAt time.Time
 }
@@ -67,6 +67,7 @@ func (l *Limiter) AdmitPostings(postingCount int) *pb.Error {
 	defer l.mutex.Unlock()
 	excess := max(l.nextAdmissionAt.Sub(now), 0)
 	if excess > burstDuration {
+		l.refusedCount += int64(postingCount)
 		return pb.NewError(apierror.Overloaded, "netting is behind, so the gateway admits only %.0f postings per second", l.limit)
 	}
 	l.admittedCount += int64(postingCount)
@@ -76,6 +77,10 @@ func (l *Limiter) AdmitPostings(postingCount int) *pb.Error {
 
 // ObserveConfirmation takes the cursor at which ledger has confirmed a new posting that was admitted at admittedAt.
 func (l *Limiter) ObserveConfirmation(ledger uint32, cursor uint64, admittedAt time.Time) {
+	// The slowest ledger's delay would hide the backlog of a fast one, which is the earliest sign of an overload. A
+	// quarter of the difference is in the fast ledger's batch window.
+	settings := l.getSettings()
+	admittedAt = admittedAt.Add(-max(settings.MaxCommitDelay-settings.GetLedger(ledger).CommitDelay, 0) * 3 / 4)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.cursors[ledger-1] = cursor
@@ -89,7 +94,8 @@ func (l *Limiter) takeSample() sample {
 	defer l.mutex.Unlock()
 	now := time.Now()
 	taken := sample{
-		time: now, admittedCount: l.admittedCount, cursors: slices.Clone(l.cursors[:]), oldestAdmissionAt: cmp.Or(l.oldestAdmissionAt, now),
+		time: now, admittedCount: l.admittedCount, refusedCount: l.refusedCount,
+		cursors: slices.Clone(l.cursors[:]), oldestAdmissionAt: cmp.Or(l.oldestAdmissionAt, now),
 	}
 	l.oldestAdmissionAt = time.Time{}
 	return taken

@@ -3,6 +3,8 @@ package postlimit
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/bits"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,7 +22,10 @@ const (
 	stepDuration   = 10 * time.Millisecond
 	stepsPerSecond = int(time.Second / stepDuration)
 	batchSize      = 100
-	capacity       = 100_000
+	// A posting is confirmed after confirmationSteps, and its cycle is submitted windowSteps after it is read.
+	confirmationSteps, windowSteps = 28, 15
+	slowestLedger                  = 14
+	capacity                       = 100_000
 )
 
 // clusterModel has one ledger, whose cursor counts postings, and one cycle for each posting. The rates limit the
@@ -43,31 +48,39 @@ func (m *clusterModel) GetStatus(context.Context, *pb.GetFinderStatusRequest, ..
 	if m.pollCount++; m.isDown {
 		return nil, errors.New("the finder is down")
 	}
-	readCount := uint64(m.readCounts[len(m.readCounts)-1])
+	readCount, submittedCount := uint64(getEarlierCount(m.readCounts, 0)), uint64(getEarlierCount(m.readCounts, windowSteps))
 	return &pb.FinderStatus{
-		Active: true, SubmittedCycleCount: readCount, InFlightCycleCount: readCount - uint64(m.settledCount),
-		Ledgers: []*pb.FinderLedgerStatus{{Ledger: 1, Cursor: readCount, Loaded: true, Reachable: true}},
+		Active: true, SubmittedCycleCount: submittedCount, InFlightCycleCount: submittedCount - uint64(m.settledCount),
+		Ledgers: []*pb.FinderLedgerStatus{{Ledger: slowestLedger, Cursor: readCount, Loaded: true, Reachable: true}},
 	}, nil
 }
 
-// runStep returns the age of the oldest unsettled posting.
-func (m *clusterModel) runStep(t *testing.T, limiter *Limiter, offeredRate int) (latency time.Duration) {
+func getEarlierCount(counts []int, stepCount int) int { return counts[max(len(counts)-1-stepCount, 0)] }
+
+// runStep returns the age of the oldest unsettled posting. Each gateway gets half of what the previous ones leave.
+func (m *clusterModel) runStep(t *testing.T, limiters []*Limiter, offeredRate int) (latency time.Duration) {
 	t.Helper()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	step := len(m.admittedCounts)
 	admittedCount := m.admittedCounts[step-1]
-	for range offeredRate / stepsPerSecond / batchSize {
-		if err := limiter.AdmitPostings(batchSize); err == nil {
+	for index := range uint(offeredRate / stepsPerSecond / batchSize) {
+		if err := limiters[min(bits.TrailingZeros(index), len(limiters)-1)].AdmitPostings(batchSize); err == nil {
 			admittedCount += batchSize
 		} else if err.Code != apierror.Overloaded || !err.Retryable {
 			t.Fatalf("AdmitPostings() = %v, expected a retryable OVERLOADED", err)
 		}
 	}
-	limiter.ObserveConfirmation(1, uint64(admittedCount), time.Now())
 	m.admittedCounts = append(m.admittedCounts, admittedCount)
-	m.readCounts = append(m.readCounts, min(admittedCount, m.readCounts[step-1]+m.readRate/stepsPerSecond))
-	m.settledCount = min(m.readCounts[max(step-int(m.settleDuration/stepDuration), 0)], m.settledCount+m.settleRate/stepsPerSecond)
+	confirmedCount := getEarlierCount(m.admittedCounts, confirmationSteps)
+	if confirmedCount > getEarlierCount(m.admittedCounts, confirmationSteps+1) {
+		for _, limiter := range limiters {
+			limiter.ObserveConfirmation(slowestLedger, uint64(confirmedCount), time.Now().Add(-confirmationSteps*stepDuration))
+		}
+	}
+	m.readCounts = append(m.readCounts, min(confirmedCount, m.readCounts[step-1]+m.readRate/stepsPerSecond))
+	dueCount := getEarlierCount(m.readCounts, windowSteps+int(m.settleDuration/stepDuration))
+	m.settledCount = min(dueCount, m.settledCount+m.settleRate/stepsPerSecond)
 	for ; m.admittedCounts[step] > m.settledCount; step-- {
 		latency += stepDuration
 	}
@@ -76,61 +89,85 @@ func (m *clusterModel) runStep(t *testing.T, limiter *Limiter, offeredRate int) 
 
 func TestLimiterAdmitsWhatTheClusterSettles(t *testing.T) {
 	t.Parallel()
-	const usual, unlimited = 500 * time.Millisecond, 100 * capacity
+	const usual, unlimited = 400 * time.Millisecond, 100 * capacity
 	testCases := []struct {
 		name                 string
 		readRate, settleRate int
 		settleDuration       time.Duration
 		isDown               bool
-		// expectedRate concerns the second half of the run.
-		offeredRate, expectedRate int
-		maxLatency                time.Duration
+		// expectedRate and maxSteadyLatency concern the second half of the run.
+		offeredRate, expectedRate    int
+		maxLatency, maxSteadyLatency time.Duration
 	}{
-		{"below capacity", capacity, capacity, usual, false, capacity * 9 / 10, capacity * 9 / 10, usual + 2*stepDuration},
-		{"saturated finder", capacity, unlimited, usual, false, 2 * capacity, capacity, 2500 * time.Millisecond},
-		{"saturated ledgers", unlimited, capacity, usual, false, 2 * capacity, capacity, 2500 * time.Millisecond},
-		{"distant sites", unlimited, unlimited, 3 * time.Second, false, capacity, capacity, 4 * time.Second},
-		{"stalled finder at the guaranteed rate", 0, 0, usual, false, minRate, minRate, time.Hour},
-		{"no finder", 0, 0, usual, true, capacity, capacity, time.Hour},
+		{"below capacity", capacity, capacity, usual, false, capacity * 9 / 10, capacity * 9 / 10, 850 * time.Millisecond, time.Second},
+		{"saturated finder", capacity, unlimited, usual, false, 2 * capacity, capacity, 2500 * time.Millisecond, 1700 * time.Millisecond},
+		{"saturated ledgers", unlimited, capacity, usual, false, 2 * capacity, capacity, 2500 * time.Millisecond, 1700 * time.Millisecond},
+		{"distant sites", unlimited, unlimited, 3 * time.Second, false, capacity, capacity, 4 * time.Second, 4 * time.Second},
+		{"stalled finder at the guaranteed rate", 0, 0, usual, false, minRate, minRate, time.Hour, time.Hour},
+		{"no finder", 0, 0, usual, true, capacity, capacity, time.Hour, time.Hour},
 	}
 	for _, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				const halfSeconds = 40
-				model := &clusterModel{
-					readRate: testCase.readRate, settleRate: testCase.settleRate, settleDuration: testCase.settleDuration, isDown: testCase.isDown,
-				}
-				limiter := startLimiter(t, model)
-				var maxLatency time.Duration
-				for range 2 * halfSeconds * stepsPerSecond {
-					maxLatency = max(maxLatency, model.runStep(t, limiter, testCase.offeredRate))
-					time.Sleep(stepDuration)
-				}
-				rate := (model.admittedCounts[2*halfSeconds*stepsPerSecond] - model.admittedCounts[halfSeconds*stepsPerSecond]) / halfSeconds
-				if 100*rate < 98*testCase.expectedRate || 100*rate > 102*testCase.expectedRate || maxLatency > testCase.maxLatency {
-					t.Errorf("rate=%d and max_latency=%s, expected %d and at most %s", rate, maxLatency, testCase.expectedRate, testCase.maxLatency)
-				}
+		for _, gatewayCount := range []int{1, 3} {
+			t.Run(fmt.Sprintf("%s with %d gateways", testCase.name, gatewayCount), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					const warmUpSteps, halfSeconds, halfSteps = 5 * stepsPerSecond, 40, 40 * stepsPerSecond
+					model := &clusterModel{
+						readRate: testCase.readRate, settleRate: testCase.settleRate, settleDuration: testCase.settleDuration, isDown: testCase.isDown,
+					}
+					limiters := startLimiters(t, model, gatewayCount)
+					var maxLatencies [2]time.Duration
+					for step := range 2 * halfSteps {
+						offeredRate := testCase.offeredRate
+						if step < warmUpSteps {
+							offeredRate = min(offeredRate, capacity*9/10)
+						}
+						maxLatencies[step/halfSteps] = max(maxLatencies[step/halfSteps], model.runStep(t, limiters, offeredRate))
+						time.Sleep(stepDuration)
+					}
+					rate := (model.admittedCounts[2*halfSteps] - model.admittedCounts[halfSteps]) / halfSeconds
+					if 100*rate < 98*testCase.expectedRate || 100*rate > 102*testCase.expectedRate ||
+						maxLatencies[0] > testCase.maxLatency || maxLatencies[1] > testCase.maxSteadyLatency {
+						t.Errorf("rate=%d and max_latencies=%s, expected %d and at most [%s %s]",
+							rate, maxLatencies, testCase.expectedRate, testCase.maxLatency, testCase.maxSteadyLatency)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
-func startLimiter(t *testing.T, model *clusterModel) *Limiter {
+func startLimiters(t *testing.T, model *clusterModel, gatewayCount int) (limiters []*Limiter) {
 	t.Helper()
 	settings, err := config.NewSettings()
 	require.NoError(t, err)
 	model.admittedCounts, model.readCounts = []int{0}, []int{0}
-	limiter := NewLimiter([]pb.FinderServiceClient{model}, func() *config.Settings { return &settings }, nil)
-	go limiter.FollowFinder(t.Context())
-	return limiter
+	for range gatewayCount {
+		limiter := NewLimiter([]pb.FinderServiceClient{model}, func() *config.Settings { return &settings }, nil)
+		go limiter.FollowFinder(t.Context())
+		limiters = append(limiters, limiter)
+	}
+	return limiters
+}
+
+func TestBacklogOfAFastLedgerIsNotHiddenByASlowOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const slowDelay, backlogDelay = 280 * time.Millisecond, 270 * time.Millisecond
+		limiter := startLimiters(t, &clusterModel{}, 1)[0]
+		limiter.ObserveConfirmation(slowestLedger, 1, time.Now().Add(-slowDelay))
+		limiter.ObserveConfirmation(1, 1, time.Now().Add(-backlogDelay))
+		if age := time.Since(limiter.takeSample().oldestAdmissionAt); age < slowDelay+150*time.Millisecond {
+			t.Errorf("age=%s, expected 150 ms more than %s", age, slowDelay)
+		}
+	})
 }
 
 func TestLimiterAsksNoFinderAtALowRate(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		model := &clusterModel{}
-		limiter := startLimiter(t, model)
+		limiter := startLimiters(t, model, 1)[0]
 		for range 10 * stepsPerSecond {
 			if err := limiter.AdmitPostings(minRate / stepsPerSecond / 4); err != nil {
 				t.Fatal(err)
