@@ -27,6 +27,10 @@ const (
 	idlePollCount = 50
 	// burstDuration of the limit may be admitted at once.
 	burstDuration = 50 * time.Millisecond
+	// A batch of up to maxSmallBatchCount postings may run further ahead of the limit than an SDK's largest batch takes
+	// it, so an import does not get members' single postings refused.
+	maxSmallBatchCount      = 8
+	smallBatchBurstDuration = 500 * time.Millisecond
 	// protocolDelay is the time that the measurement of an idle cluster has beside two commit delays.
 	protocolDelay = 350 * time.Millisecond
 )
@@ -66,7 +70,7 @@ func (l *Limiter) AdmitPostings(postingCount int) *pb.Error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	excess := max(l.nextAdmissionAt.Sub(now), 0)
-	if excess > burstDuration {
+	if excess > smallBatchBurstDuration || excess > burstDuration && postingCount > maxSmallBatchCount {
 		l.refusedCount += int64(postingCount)
 		return pb.NewError(apierror.Overloaded, "netting is behind, so the gateway admits only %.0f postings per second", l.limit)
 	}

@@ -179,3 +179,24 @@ func TestLimiterAsksNoFinderAtALowRate(t *testing.T) {
 		}
 	})
 }
+
+func TestImportLeavesRoomForSinglePostings(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const importBatchSize, singleCountPerStep = 2000, minRate / stepsPerSecond / 4
+		limiter := NewLimiter(nil, nil, nil)
+		limiter.setLimit(minRate, time.Second)
+		for range 10 * stepsPerSecond {
+			_ = limiter.AdmitPostings(importBatchSize) // The count below covers the result.
+			for range singleCountPerStep {
+				if err := limiter.AdmitPostings(1); err != nil {
+					t.Fatalf("AdmitPostings(1) = %v beside an import, expected nil", err)
+				}
+			}
+			time.Sleep(stepDuration)
+		}
+		if count := limiter.takeSample().admittedCount; count < 9.9*minRate || count > 10.3*minRate {
+			t.Errorf("admitted_count=%d in 10 s, expected about %d", count, 10*minRate)
+		}
+	})
+}
