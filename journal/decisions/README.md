@@ -50,6 +50,7 @@
 - [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [Controls on an added ledger](inherited-controls.md)
+- [Every entry ends with a round of payments](intraday-payments.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
 - [Where leaders run](leader-preference.md)
 - [A ledger's journal](ledger-journal.md)

@@ -37,7 +37,8 @@ func (r *row) isUrgent() bool {
 
 // getDeadlineMS returns Unix milliseconds, or 0. The cell must name its zone, because the file may come from any.
 func (r *row) getDeadlineMS() int64 {
-	cell := r.getCell("deadline")
+	// Spreadsheets also write no-break spaces.
+	cell := strings.Join(strings.Fields(r.getCell("deadline")), " ")
 	if cell == "" {
 		return 0
 	}

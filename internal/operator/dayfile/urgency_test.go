@@ -22,7 +22,7 @@ func TestUrgencyAndDeadlineAreStoredAsMeant(t *testing.T) {
 	expectedMS := time.Date(2027, time.March, 15, 14, 0, 0, 0, time.UTC).UnixMilli()
 	for deadline, urgent := range map[string]string{
 		"2027-03-15T14:00:00Z": "yes", "2027-03-15 15:00+01:00": "TRUE", "15.03.2027 14:00 utc": "x",
-		"3/15/2027 9:00 AM -0500": "1", "15 Mar 2027 2:00:00 pm GMT": "Y", "2027-03-15T14:00:00.000Z": "Urgent",
+		"3/15/2027 9:00\u202fAM\u00a0-0500": "1", "15 Mar 2027 2:00:00 pm GMT": "Y", "2027-03-15T14:00:00.000Z": "Urgent",
 	} {
 		actual, err := loadUrgency(t, ReadOptions{}, urgent, deadline)
 		if expected := (Attributes{DeadlineMS: expectedMS, IsUrgent: true}); err != nil || actual != expected {

@@ -30,6 +30,16 @@ func (s *AccountSet) AddSet(other AccountSet) {
 	}
 }
 
+// ExtractSet removes the accounts of other from s, and returns those that s had.
+func (s *AccountSet) ExtractSet(other AccountSet) AccountSet {
+	extracted := make(AccountSet, min(len(*s), len(other)))
+	for index := range extracted {
+		extracted[index] = (*s)[index] & other[index]
+		(*s)[index] &^= other[index]
+	}
+	return extracted
+}
+
 // IsEmpty reports whether s has no account.
 func (s *AccountSet) IsEmpty() bool {
 	return !slices.ContainsFunc(*s, func(word uint64) bool { return word != 0 })

@@ -18,14 +18,22 @@ var intradayDebtCount = 10_000
 // intradayPayments is the state of those rounds. pb.IntradayPayments documents the fields.
 type intradayPayments struct {
 	// debtors is nil until it has an account. pending lacks the changedDebtors of the partitions' indexes.
-	debtors, pending clearing.AccountSet
+	debtors, urgentDebtors, pending clearing.AccountSet
 }
 
-// addIntradayDebtor follows each change of an account's settings that rounds read, and precedes its first urgent debt.
+// addIntradayDebtor follows each opt-in of an account, and precedes its first urgent debt.
 func (l *Ledger) addIntradayDebtor(number int32) {
 	l.getDebts(number).AddIntradayDebtor(number)
 	l.intraday.debtors.AddAccount(number)
 	l.intraday.pending.AddAccount(number)
+}
+
+// noteUrgency precedes the acceptance of a post.
+func (l *Ledger) noteUrgency(debtor int32, post *wire.Post) {
+	if post.Attributes.Extension.DecodeFields().GetUrgent() && !l.intraday.urgentDebtors.HasAccount(debtor) {
+		l.intraday.urgentDebtors.AddAccount(debtor)
+		l.addIntradayDebtor(debtor)
+	}
 }
 
 // noteChangedSettings takes the account's earlier settings, which may be nil.
@@ -45,10 +53,10 @@ func (l *Ledger) isPaidIntraday(post *wire.Post) bool {
 	return debtor != compact.None && l.accounts.GetSettings(debtor).GetIntradayPayments()
 }
 
-// runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations.
+// runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations. Unlike a close,
+// it does not wait for the release of deferred debts, which can take many seconds.
 func (l *Ledger) runIntradayRound() {
-	// A debt that lacks its mark may be its debtor's first.
-	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion || l.awaitsRelease() {
+	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion {
 		return
 	}
 	book := &paymentBook{
@@ -60,7 +68,14 @@ func (l *Ledger) runIntradayRound() {
 				isPayableTo(l.accounts.GetAccount(source.GetCreditor()))
 		},
 	}
-	l.totals.intradayPaymentCount += uint64(book.payRound(&l.intraday.pending, intradayDebtCount+l.debts.GetEntryPostCount()))
+	// A round starts from the lowest account numbers, so a backlog could otherwise delay an urgent debt without a limit.
+	pending := &l.intraday.pending
+	l.debts.TakeChangedDebtors(book.kind, pending)
+	urgent := pending.ExtractSet(l.intraday.urgentDebtors)
+	paymentCount := book.payRound(&urgent, intradayDebtCount)
+	pending.AddSet(urgent)
+	paymentCount += book.payRound(pending, max(intradayDebtCount-paymentCount, 1)+l.debts.GetEntryPostCount())
+	l.totals.intradayPaymentCount += uint64(paymentCount)
 }
 
 // encodeIntradayPayments returns nil if no account has had such payments.
@@ -70,12 +85,15 @@ func (l *Ledger) encodeIntradayPayments() *pb.IntradayPayments {
 	}
 	pending := l.intraday.pending.CloneTrimmed()
 	l.debts.AddChangedDebtors(debts.IndexIntraday, &pending)
-	return &pb.IntradayPayments{Debtors: l.intraday.debtors.CloneTrimmed(), PendingAccounts: pending.CloneTrimmed()}
+	return &pb.IntradayPayments{
+		Debtors: l.intraday.debtors.CloneTrimmed(), UrgentDebtors: l.intraday.urgentDebtors.CloneTrimmed(),
+		PendingAccounts: pending.CloneTrimmed(),
+	}
 }
 
 // loadIntradayPayments follows the loading of every account and obligation. message may be nil.
 func (l *Ledger) loadIntradayPayments(message *pb.IntradayPayments) {
-	l.intraday = intradayPayments{debtors: message.GetDebtors(), pending: message.GetPendingAccounts()}
+	l.intraday = intradayPayments{debtors: message.GetDebtors(), urgentDebtors: message.GetUrgentDebtors(), pending: message.GetPendingAccounts()}
 	for number := range int32(l.accounts.GetCount()) {
 		if l.intraday.debtors.HasAccount(number) {
 			l.getDebts(number).AddIntradayDebtor(number)

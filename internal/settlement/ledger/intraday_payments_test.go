@@ -136,6 +136,35 @@ func TestUrgentDebtGetsADepositBeforeOlderDebts(t *testing.T) {
 	}
 }
 
+func TestUrgentDebtWaitsForNoBacklog(t *testing.T) {
+	t.Parallel()
+	for name, valueDate := range map[string]uint32{"of payments": 0, "of a value date's release": 1} {
+		f := newFixture(t)
+		var posts, optIns []any
+		for number := range 3000 {
+			firm := fmt.Sprint("firm-", number)
+			posts = append(posts, &pb.TransferCommand{RequestId: firm, Payer: swap.Issuer, Payee: firm, Amount: 100})
+			for index := range 10 {
+				posts = append(posts, &pb.PostCommand{Debtor: firm, Id: fmt.Sprint(index), Creditor: "bob", Amount: 1, ValueDate: valueDate})
+			}
+			optIns = append(optIns, buildSettings("opt-in", firm, true, 0))
+		}
+		f.applyEntry(buildRequest(posts))
+		f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "margin", Creditor: "carol", Amount: 100, Urgent: true})
+		f.timeMS = swap.DayMS
+		f.applyEntry(buildRequest(optIns))
+		f.restartLedger()
+		f.depositFunds("alice", 100)
+		if last := f.getObligation("firm-2999", "9"); last.Settled != 0 || f.getObligation("alice", "margin").Settled != 100 {
+			t.Errorf("backlog %s: expected the payment of the urgent debt before that of {%v}", name, last)
+		}
+		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_ClosePreview{ClosePreview: &pb.ClosePreviewQuery{}}}
+		if err := f.executeQuery(query).Error; err.GetRetryable() != (valueDate != 0) {
+			t.Errorf("backlog %s: the preview has error=%v, expected one only while due debts are on disk", name, err)
+		}
+	}
+}
+
 func TestPausedLedgerPaysAtItsResumption(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

@@ -134,9 +134,7 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 		}
 	}
 	write.Parties[debts.SideDebtor], write.Parties[debts.SideCreditor] = debtor, creditor
-	if !l.intraday.debtors.HasAccount(debtor) && post.Attributes.Extension.DecodeFields().GetUrgent() {
-		l.addIntradayDebtor(debtor)
-	}
+	l.noteUrgency(debtor, post)
 	l.acceptPost(write, debtor)
 	return nil
 }

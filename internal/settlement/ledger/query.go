@@ -116,7 +116,7 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 	case *pb.LedgerQuery_Day:
 		step = l.readDays(kind.Day, result)
 	case *pb.LedgerQuery_ClosePreview:
-		step = l.previewClose(kind.ClosePreview, result)
+		return l.previewClose(kind.ClosePreview, result)
 	case *pb.LedgerQuery_Payments:
 		return l.listPayments(kind.Payments, result)
 	case *pb.LedgerQuery_AccountNames:

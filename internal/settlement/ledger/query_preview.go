@@ -25,7 +25,11 @@ type closePreview struct {
 }
 
 // previewClose copies no record while it holds up the ledger.
-func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQueryResult) historyStep {
+func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	if l.HasReleaseBacklog() {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"ledger=%d is still loading the debts of a value date that has begun", l.config.ID)
+	}
 	state, excluded := l.captureOpenState(), l.accounts.FindNumber(query.WithoutParticipant)
 	message := &pb.ClosePreview{Ledger: l.config.ID, TimeMs: l.timeMS, Paused: l.isPausedByOperator()}
 	if excluded != compact.None {
@@ -46,7 +50,7 @@ func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQuer
 			result.ClosePreview = message
 		}
 		return err
-	}
+	}, nil
 }
 
 // loadState releases the views of state. excluded may be compact.None.

@@ -82,8 +82,12 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 	}
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "unpaid", Participant: "alice", SelfLocking: new(true)})
 	f.updateSettings("bob", true, 1)
+	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "urgent", Creditor: "carol", Amount: 1000, Urgent: true})
 	f.applyEntry(buildRequest([]any{buildAdvance(1, pb.DayBegun), buildPayDue(1)}))
 	f.depositFunds("carol", 1)
+	// While the ledger is paused, a deposit leaves its account pending.
+	f.requireAccepted(&pb.SetPausedCommand{RequestId: "pause", Paused: true})
+	f.depositFunds("bob", 1)
 	if status := f.ledger.GetStatus(); status.LockedLegCount != 1 || status.QueuedLegCount != 1 {
 		t.Fatalf("status={%v}, expected one locked and one queued leg", status)
 	}

@@ -376,14 +376,16 @@ func (x *PendingApproval) GetRevocationSequence() uint64 {
 	return 0
 }
 
-// IntradayPayments has two bit sets of account numbers.
+// IntradayPayments has bit sets of account numbers.
 type IntradayPayments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The accounts that have ever opted in or posted an urgent debt, and those of them that the next round reads.
 	Debtors         []uint64 `protobuf:"fixed64,1,rep,packed,name=debtors,proto3" json:"debtors,omitempty"`
 	PendingAccounts []uint64 `protobuf:"fixed64,2,rep,packed,name=pending_accounts,json=pendingAccounts,proto3" json:"pending_accounts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The accounts that have ever posted an urgent debt.
+	UrgentDebtors []uint64 `protobuf:"fixed64,3,rep,packed,name=urgent_debtors,json=urgentDebtors,proto3" json:"urgent_debtors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IntradayPayments) Reset() {
@@ -426,6 +428,13 @@ func (x *IntradayPayments) GetDebtors() []uint64 {
 func (x *IntradayPayments) GetPendingAccounts() []uint64 {
 	if x != nil {
 		return x.PendingAccounts
+	}
+	return nil
+}
+
+func (x *IntradayPayments) GetUrgentDebtors() []uint64 {
+	if x != nil {
+		return x.UrgentDebtors
 	}
 	return nil
 }
@@ -700,10 +709,11 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
-	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"W\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"~\n" +
 	"\x10IntradayPayments\x12\x18\n" +
 	"\adebtors\x18\x01 \x03(\x06R\adebtors\x12)\n" +
-	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\"|\n" +
+	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\x12%\n" +
+	"\x0eurgent_debtors\x18\x03 \x03(\x06R\rurgentDebtors\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +

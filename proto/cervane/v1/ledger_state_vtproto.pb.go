@@ -446,6 +446,15 @@ func (m *IntradayPayments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UrgentDebtors) > 0 {
+		for iNdEx := len(m.UrgentDebtors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UrgentDebtors[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UrgentDebtors)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.PendingAccounts) > 0 {
 		for iNdEx := len(m.PendingAccounts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -825,6 +834,9 @@ func (m *IntradayPayments) SizeVT() (n int) {
 	}
 	if len(m.PendingAccounts) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingAccounts)*8)) + len(m.PendingAccounts)*8
+	}
+	if len(m.UrgentDebtors) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UrgentDebtors)*8)) + len(m.UrgentDebtors)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2095,6 +2107,58 @@ func (m *IntradayPayments) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingAccounts", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UrgentDebtors = append(m.UrgentDebtors, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UrgentDebtors) == 0 {
+					m.UrgentDebtors = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UrgentDebtors = append(m.UrgentDebtors, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UrgentDebtors", wireType)
 			}
 		default:
 			iNdEx = preIndex
