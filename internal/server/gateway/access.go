@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/admission"
 	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -24,7 +25,7 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 		if !strings.EqualFold(scheme, "Bearer") {
 			token = ""
 		}
-		ctx, endCall, err := g.admitCall(request.Context(), token, path.Base(request.URL.Path))
+		ctx, endCall, err := g.waitForAdmission(request.Context(), token, path.Base(request.URL.Path))
 		if err != nil {
 			// A write error means that the client is gone.
 			_ = errorWriter.Write(writer, request, contract.EncodeError(err))
@@ -53,7 +54,7 @@ func (g *Gateway) admitCall(parent context.Context, token, method string) (ctx c
 	}
 	client, endQuota := access.GetCaller(ctx), func() {}
 	if err = client.AuthorizeMethod(method); err == nil && !client.SeesEverything() {
-		ctx, endQuota, err = g.admitParticipantCall(ctx, client.Claims.Subject, method)
+		ctx, endQuota, err = g.quotas.StartCall(ctx, client.Claims.Subject, method)
 	}
 	if err != nil {
 		endSession()
@@ -62,19 +63,37 @@ func (g *Gateway) admitCall(parent context.Context, token, method string) (ctx c
 	return ctx, func() { endQuota(); endSession() }, nil
 }
 
-// admitParticipantCall applies the participant's quotas, and then waits for the gateway to have capacity.
-func (g *Gateway) admitParticipantCall(
-	ctx context.Context, participant, method string,
-) (_ context.Context, endCall func(), err *pb.Error) {
-	if ctx, endCall, err = g.quotas.StartCall(ctx, participant, method); err != nil || quota.IsUrgentMethod(method) {
-		return ctx, endCall, err
+// scheduleCall precedes admitCall. It calls resume, which must not block, when the gateway has capacity for the call, or with
+// its refusal. It never blocks, so an overload creates no session, context or goroutine.
+func (g *Gateway) scheduleCall(token, method string, isFramed bool, resume func(refusal *pb.Error)) {
+	if quota.IsUrgentMethod(method) || g.admission.TryAdmitCall() {
+		resume(nil)
+		return
 	}
-	admit := g.admission.AdmitCall
-	if method == "StreamParticipantEvents" {
-		admit = g.admission.AdmitEventStream
+	// admitCall refuses a token that has no caller.
+	caller := g.PeekCaller(token)
+	if caller == nil || caller.SeesEverything() {
+		resume(nil)
+		return
 	}
-	if err = admit(ctx, g.quotas.CountCalls(quota.GetUsage(ctx))); err != nil {
-		endCall()
+	g.admission.HoldCall(admission.Call{
+		Participant: caller.Claims.Subject, RunningCount: g.quotas.CountCalls(caller.Claims.Subject),
+		IsEventStream: method == "StreamParticipantEvents", IsFramed: isFramed,
+		Resume: func(refusal *pb.Error) {
+			if refusal != nil {
+				g.metrics.countCall("admission", refusal)
+			}
+			resume(refusal)
+		},
+	})
+}
+
+// waitForAdmission is scheduleCall and admitCall for a call over HTTP.
+func (g *Gateway) waitForAdmission(parent context.Context, token, method string) (_ context.Context, endCall func(), _ *pb.Error) {
+	refusals := make(chan *pb.Error, 1)
+	g.scheduleCall(token, method, false, func(refusal *pb.Error) { refusals <- refusal })
+	if refusal := <-refusals; refusal != nil {
+		return nil, nil, refusal
 	}
-	return ctx, endCall, err
+	return g.admitCall(parent, token, method)
 }

@@ -34,7 +34,8 @@ func (g *Gateway) newFramedServer() *framedserver.Server {
 	// The generated constructor enumerates the methods. Its HTTP handler is not used.
 	cervanev1connect.NewClearingServiceHandler(g, connect.WithConditionalHandlerOptions(service.addMethod))
 	return &framedserver.Server{
-		ServeCall: service.serveCall, CheckReadiness: g.CheckReadiness, IsStarved: g.readiness.IsStarved,
+		ScheduleCall: func(token, method string, resume func(*pb.Error)) { g.scheduleCall(token, method, true, resume) },
+		ServeCall:    service.serveCall, CheckReadiness: g.CheckReadiness, IsStarved: g.readiness.IsStarved,
 		GetProbeInterval: g.readiness.GetProbeInterval,
 		IdleTimeout:      idleTimeout, StallTimeout: httpio.ResponseStallTimeout, ShutdownTimeout: httpio.ShutdownTimeout,
 		Logger: g.config.Logger,

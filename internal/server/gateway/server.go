@@ -76,7 +76,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 	secured := admission.NewTLSListener(g.admission.PaceListener(listener), tlsConfig, headerTimeout)
 	tasks.Go(func() {
 		framedServer := g.newFramedServer()
-		failure <- server.Serve(framedServer.DivertConnections(admission.MarkFramed(callCtx), secured))
+		failure <- server.Serve(framedServer.DivertConnections(callCtx, secured))
 		framedServer.WaitForConnections()
 	})
 	select {

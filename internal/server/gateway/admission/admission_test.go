@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -27,40 +29,75 @@ func newTestController(t *testing.T) (*Controller, *atomic.Int64) {
 	return controller, &lag
 }
 
+// startCall returns a channel that gets the refusal of call, or nil.
+func startCall(controller *Controller, call Call) <-chan *pb.Error {
+	refusals := make(chan *pb.Error, 1)
+	call.Resume = func(refusal *pb.Error) { refusals <- refusal }
+	if controller.TryAdmitCall() {
+		call.Resume(nil)
+	} else {
+		controller.HoldCall(call)
+	}
+	return refusals
+}
+
 func TestLagRefusesBusyParticipantsFirstAndEventStreamsLast(t *testing.T) {
+	t.Parallel()
+	const callCount = 2000
+	// The shares are those of a 100th stream, a second call and a first stream.
+	for lag, expectedShares := range map[time.Duration][3]string{
+		0:                {"all", "all", "all"},
+		referenceLag:     {"some", "all", "all"},
+		maxStreamLag / 2: {"none", "some", "all"},
+		2 * maxStreamLag: {"none", "none", "some"},
+		time.Hour:        {"none", "none", "none"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			controller, storedLag := newTestController(t)
+			controller.threadCount = 1
+			storedLag.Store(int64(lag))
+			var results [3][]<-chan *pb.Error
+			for index := range callCount {
+				for kind, call := range [...]Call{{RunningCount: 99, IsEventStream: true}, {RunningCount: 1}, {IsEventStream: true}} {
+					call.Participant = fmt.Sprint(kind, "/", index)
+					results[kind] = append(results[kind], startCall(controller, call))
+				}
+			}
+			var actualShares [3]string
+			for kind := range results {
+				admittedCount := 0
+				for _, refusals := range results[kind] {
+					if err := <-refusals; err == nil {
+						admittedCount++
+					} else if err.Code != apierror.Overloaded || !err.Retryable || err.RetryAfterMs == 0 {
+						t.Fatalf("error={%v}, expected a retryable %s with retry_after_ms", err, apierror.Overloaded)
+					}
+				}
+				actualShares[kind] = cmp.Or(map[int]string{0: "none", callCount: "all"}[admittedCount], "some")
+			}
+			if actualShares != expectedShares {
+				t.Errorf("lag=%s admits shares=%v, expected %v", lag, actualShares, expectedShares)
+			}
+		})
+	}
+}
+
+func TestOneParticipantsFloodIsBoundedAndDisplacesNoOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		controller, lag := newTestController(t)
-		countAdmitted := func(admit func() *pb.Error) (count int) {
-			for range 1000 {
-				if err := admit(); err == nil {
-					count++
-				} else if err.Code != apierror.Overloaded || !err.Retryable || err.RetryAfterMs == 0 {
-					t.Fatalf("error={%v}, expected a retryable %s with retry_after_ms", err, apierror.Overloaded)
-				}
-			}
-			return count
+		controller.threadCount = 1
+		lag.Store(int64(maxStreamLag))
+		for range maxPreferredCalls + maxHeldCalls {
+			startCall(controller, Call{Participant: "busy"})
 		}
-		for _, testCase := range []struct {
-			lag      time.Duration
-			expected [3]bool
-		}{
-			{lag: 0, expected: [3]bool{true, true, true}},
-			{lag: 2 * minCallLag, expected: [3]bool{false, true, true}},
-			{lag: 3 * (minCallLag + callLagRange) / 2, expected: [3]bool{false, false, true}},
-			{lag: 2 * maxStreamLag},
-		} {
-			lag.Store(int64(testCase.lag))
-			actual := [3]bool{
-				countAdmitted(func() *pb.Error { return controller.AdmitEventStream(t.Context(), 100) }) > 0,
-				countAdmitted(func() *pb.Error { return controller.AdmitCall(t.Context(), 2) }) > 0,
-				countAdmitted(func() *pb.Error { return controller.AdmitEventStream(t.Context(), 1) }) > 0,
-			}
-			if actual != testCase.expected {
-				t.Errorf("lag=%s admits a 100th stream, a second call and a first stream: %v, expected %v",
-					testCase.lag, actual, testCase.expected)
-			}
+		if len(startCall(controller, Call{Participant: "busy"})) == 0 {
+			t.Errorf("the call is held, expected a refusal beyond max_held_calls=%d", maxHeldCalls)
 		}
+		if err := <-startCall(controller, Call{Participant: "quiet"}); err != nil {
+			t.Errorf("another participant has error={%v}, expected none", err)
+		}
+		time.Sleep(2 * holdDuration)
 	})
 }
 
@@ -69,8 +106,8 @@ func TestHeldCallOutlastsAShortLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, lag := newTestController(t)
 		lag.Store(int64(time.Second))
-		time.AfterFunc(holdInterval, func() { lag.Store(0) })
-		if err := controller.AdmitCall(t.Context(), 1); err != nil {
+		time.AfterFunc(holdDuration/2, func() { lag.Store(0) })
+		if err := <-startCall(controller, Call{}); err != nil {
 			t.Errorf("error={%v}, expected none", err)
 		}
 	})
@@ -83,7 +120,7 @@ func TestSomeCallsAreAdmittedAtAnyLag(t *testing.T) {
 		controller.guaranteedCalls = newRateLimiter(1, 3)
 		lag.Store(int64(time.Hour))
 		for index := range 4 {
-			if err := controller.AdmitCall(t.Context(), 1); (err == nil) != (index < 3) {
+			if err := <-startCall(controller, Call{}); (err == nil) != (index < 3) {
 				t.Errorf("call %d has error={%v}, expected one only after the burst of 3", index, err)
 			}
 		}
@@ -100,14 +137,14 @@ func TestMeterSeesBusyGoroutines(t *testing.T) {
 	for range 50 * runtime.GOMAXPROCS(0) {
 		busy.Go(func() {
 			for !hasLag.Load() && time.Now().Before(deadline) {
-				hasLag.CompareAndSwap(false, meter.getLag() > minCallLag)
+				hasLag.CompareAndSwap(false, meter.getLag() > referenceLag)
 			}
 		})
 	}
 	if busy.Wait(); !hasLag.Load() {
-		t.Fatalf("the lag stayed below %s", minCallLag)
+		t.Fatalf("the lag stayed below %s", referenceLag)
 	}
-	for meter.getLag() > minCallLag {
+	for meter.getLag() > referenceLag {
 		if time.Sleep(probeInterval); time.Now().After(deadline) {
 			t.Fatal("the lag has outlasted the load")
 		}
@@ -196,7 +233,7 @@ func TestManyRefusalsAskForTheLongPause(t *testing.T) {
 		controller.shortPauses = newRateLimiter(1, 1)
 		lag.Store(int64(time.Hour))
 		for _, expected := range []time.Duration{shortPause, longPause} {
-			err := controller.AdmitCall(t.Context(), 1)
+			err := <-startCall(controller, Call{})
 			if err.GetRetryAfterMs() != expected.Milliseconds() || controller.IsOverloaded() != (expected == longPause) {
 				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
 			}
@@ -214,7 +251,7 @@ func TestFramedRefusalsKeepTheShortPauseLonger(t *testing.T) {
 		controller.shortPauses, controller.shortFramedPauses = newRateLimiter(1, 0), newRateLimiter(1, 1)
 		lag.Store(int64(time.Hour))
 		for _, expected := range []time.Duration{shortPause, longPause} {
-			err := controller.AdmitCall(MarkFramed(t.Context()), 1)
+			err := <-startCall(controller, Call{IsFramed: true})
 			if err.GetRetryAfterMs() != expected.Milliseconds() || !controller.IsOverloaded() {
 				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
 			}

@@ -73,6 +73,15 @@ func (c *Call) PrepareResponse(ctx context.Context, options ResponseOptions) {
 	c.ctx, c.options = ctx, options
 }
 
+func (c *Call) resumeCall(refusal *pb.Error) {
+	if refusal != nil {
+		// The write can block.
+		go c.endCall(refusal)
+		return
+	}
+	go c.runHandler(c.connection.server.ServeCall)
+}
+
 func (c *Call) runHandler(handle func(context.Context, *Call) error) {
 	var err error
 	defer func() {

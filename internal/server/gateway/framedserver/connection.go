@@ -154,7 +154,7 @@ func (c *connection) startCall(frame framed.Frame) error {
 		return err
 	}
 	if frame.Type == framed.TypeCall {
-		go call.runHandler(c.server.ServeCall)
+		c.server.ScheduleCall(call.Token, call.Method, call.resumeCall)
 	} else {
 		// A goroutine would wait behind those of the calls, and the client would take that for a frozen gateway.
 		call.runHandler(c.server.serveProbe)

@@ -49,7 +49,8 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		defer clientSocket.Close()
 		f := &fixture{socket: clientSocket, stop: stop}
 		server := &framedserver.Server{
-			ServeCall: f.serveCall, IdleTimeout: idleTimeout, StallTimeout: stallTimeout, ShutdownTimeout: time.Second,
+			ScheduleCall: scheduleCall,
+			ServeCall:    f.serveCall, IdleTimeout: idleTimeout, StallTimeout: stallTimeout, ShutdownTimeout: time.Second,
 			CheckReadiness: func() error {
 				if f.isUnready.Load() {
 					return errors.New("unready")
@@ -68,6 +69,14 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		stop(nil)
 		time.Sleep(2 * server.ShutdownTimeout)
 	})
+}
+
+func scheduleCall(_, method string, resume func(*pb.Error)) {
+	if method == "RefuseLater" {
+		time.AfterFunc(time.Second, func() { resume(pb.NewError(apierror.Overloaded, "no capacity")) })
+	} else {
+		resume(nil)
+	}
 }
 
 func (f *fixture) serveCall(ctx context.Context, call *framedserver.Call) error {
@@ -160,6 +169,8 @@ func TestErrorsKeepTheirFieldsAndEndOnlyTheirCall(t *testing.T) {
 		f.startClient()
 		_, err := f.callMethod(t.Context(), "CausePanic", "", 0)
 		expectError(t, err, apierror.Internal, "panicked")
+		_, err = f.callMethod(t.Context(), "RefuseLater", "", 0)
+		expectError(t, err, apierror.Overloaded, "no capacity")
 		for _, size := range []int64{1, 100_000} {
 			_, err = f.callMethod(t.Context(), "ReturnError", "€", size)
 			expectError(t, err, apierror.Overloaded, "€")

@@ -88,9 +88,13 @@ func (t *Table) endCall(used *Usage, class callClass) {
 }
 
 // CountCalls returns the number of a participant's calls in progress, apart from the urgent ones.
-func (t *Table) CountCalls(used *Usage) int {
+func (t *Table) CountCalls(participant string) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	used := t.quotas[participant]
+	if used == nil {
+		return 0
+	}
 	return used.callCounts[classOrdinary] + used.callCounts[classBatch] + used.callCounts[classSearch]
 }
 

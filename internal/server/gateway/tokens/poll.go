@@ -26,8 +26,6 @@ const (
 	revocationDelay = pollInterval + 2*groupclient.ProbeTimeout
 	// maxSlowPolls lets a poll of one page start in every pollInterval.
 	maxSlowPolls = int64(revocationDelay/pollInterval) + 1
-	// pollWaitStep separates the checks of waitUntilRecent.
-	pollWaitStep = 10 * time.Millisecond
 	// maxBatchEntries keeps a batch below 2 MB.
 	maxBatchEntries = 2000
 )
@@ -198,15 +196,23 @@ func (r *replicator) shareRead(ctx context.Context, key string, read func() *pb.
 }
 
 // pollTime holds the start of a poll. Its end may be much later, after a pause of the process.
-type pollTime struct{ startedAt atomic.Pointer[time.Time] }
+type pollTime struct {
+	startedAt atomic.Pointer[time.Time]
+	// mutex orders the changes of startedAt. advanced, unless nil, is closed at the next one.
+	mutex    sync.Mutex
+	advanced chan struct{}
+}
 
 // advanceStart keeps a later start, because polls overlap.
 func (p *pollTime) advanceStart(startedAt time.Time) {
-	for {
-		previous := p.startedAt.Load()
-		if previous != nil && previous.After(startedAt) || p.startedAt.CompareAndSwap(previous, &startedAt) {
-			return
-		}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if previous := p.startedAt.Load(); previous == nil || !previous.After(startedAt) {
+		p.startedAt.Store(&startedAt)
+	}
+	if p.advanced != nil {
+		close(p.advanced)
+		p.advanced = nil
 	}
 }
 
@@ -217,10 +223,24 @@ func (p *pollTime) isWithin(maxAge time.Duration) bool {
 	return startedAt != nil && time.Since(*startedAt) <= maxAge
 }
 
-// waitUntilRecent returns false at deadline, or when ctx ends.
+// waitUntilRecent returns false at deadline, or when ctx ends. It does not poll, because thousands of polling calls
+// would take the CPU time that the poll of the ledgers needs.
 func (p *pollTime) waitUntilRecent(ctx context.Context, deadline time.Time) bool {
 	for !p.isRecent() {
-		if time.Now().After(deadline) || !wait.SleepUnlessDone(ctx, pollWaitStep) {
+		p.mutex.Lock()
+		if p.advanced == nil {
+			p.advanced = make(chan struct{})
+		}
+		advanced := p.advanced
+		p.mutex.Unlock()
+		if p.isRecent() {
+			break
+		}
+		select {
+		case <-advanced:
+		case <-time.After(time.Until(deadline)):
+			return p.isRecent()
+		case <-ctx.Done():
 			return false
 		}
 	}

@@ -70,6 +70,16 @@ func (s *Service) StartSession(
 	}, nil
 }
 
+// PeekCaller returns the caller of token without a session, or nil if the token is known to be invalid. It never waits for
+// the revocations, so the result serves only to prioritize a call, and authorizes nothing.
+func (s *Service) PeekCaller(token string) *access.Caller {
+	verified, err := s.verifyToken(token)
+	if err != nil || s.revocations.isRevoked(verified.claims) {
+		return nil
+	}
+	return &access.Caller{Claims: verified.claims}
+}
+
 func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	s.mutex.Lock()
 	verified, isCached := s.verified[token]

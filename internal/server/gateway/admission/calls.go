@@ -1,0 +1,165 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// Each thread admits referenceCallsPerSecond at referenceLag. The rate falls with the square of the lag, so it settles at
+	// what the other work leaves room for: 200 a second at 200 ms.
+	referenceCallsPerSecond, referenceLag = 5000, 40 * time.Millisecond
+	// maxCallBurst, for each thread, takes about referenceLag.
+	maxCallBurst = 128
+	// maxStreamLag admits event streams and connections beyond that rate, so that members get their streams back before
+	// others post.
+	maxStreamLag = 200 * time.Millisecond
+	// This many calls for each thread are admitted at any lag, which other processes or bulk traffic may cause.
+	guaranteedCallsPerSecond, guaranteedCallBurst = 100, 2048
+
+	// holdDuration outlasts a garbage collection, and slows down a client that does not back off.
+	holdDuration = 600 * time.Millisecond
+	// releaseInterval separates the checks of the held calls.
+	releaseInterval = 5 * time.Millisecond
+	// maxHeldCalls, for each priority, bounds the memory of calls over HTTP to about 200 MiB.
+	maxHeldCalls = 10_000
+	// A participant with more than maxPreferredCalls held or in progress has the lowest priority.
+	maxPreferredCalls = 4
+
+	// A refusal over HTTP costs half as much as a post. Beyond this rate for each thread, it therefore asks for the long pause.
+	shortPausesPerSecond, shortPauseBurst = 50, 500
+	// This is the same rate for the framed protocol, whose refusals then take about a tenth of the thread.
+	shortFramedPausesPerSecond, shortFramedPauseBurst = 2500, 10_000
+	shortPause, longPause                             = time.Second, 6 * time.Second
+)
+
+// The priorities of held calls, from the highest.
+const (
+	priorityEventStream = iota
+	priorityFewCalls
+	priorityManyCalls
+	priorityCount
+)
+
+// Call is a participant's call that TryAdmitCall has not admitted.
+type Call struct {
+	Participant string
+	// RunningCount is the number of the participant's calls in progress.
+	RunningCount            int
+	IsEventStream, IsFramed bool
+	// Resume is called once, with nil if the call is admitted. It must not block.
+	Resume func(refusal *pb.Error)
+}
+
+type heldCall struct {
+	Call
+	expiresAt time.Time
+}
+
+// TryAdmitCall reports whether a call may start at once. Otherwise the caller passes it to HoldCall, unless it is exempt.
+func (c *Controller) TryAdmitCall() bool {
+	if c.guaranteedCalls.takeToken() {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.heldCounts) == 0 && c.spendBudgetLocked(c.getLag())
+}
+
+// spendBudgetLocked reports whether the rate for lag has room for one more call.
+func (c *Controller) spendBudgetLocked(lag time.Duration) bool {
+	now, ratio := time.Now(), float64(referenceLag)/float64(max(lag, time.Millisecond))
+	earned := referenceCallsPerSecond * ratio * ratio * now.Sub(c.budgetUpdatedAt).Seconds()
+	c.callBudget, c.budgetUpdatedAt = min(c.callBudget+earned*float64(c.threadCount), float64(maxCallBurst*c.threadCount)), now
+	if c.callBudget < 1 {
+		return false
+	}
+	c.callBudget--
+	return true
+}
+
+// HoldCall queues call for up to holdDuration. It never blocks, and a held call has no goroutine or timer of its own.
+func (c *Controller) HoldCall(call Call) {
+	c.mutex.Lock()
+	priority := priorityFewCalls
+	if call.RunningCount+c.heldCounts[call.Participant] >= maxPreferredCalls {
+		priority = priorityManyCalls
+	} else if call.IsEventStream {
+		priority = priorityEventStream
+	}
+	isHeld := len(c.heldCalls[priority]) < maxHeldCalls
+	if isHeld {
+		c.heldCalls[priority] = append(c.heldCalls[priority], heldCall{Call: call, expiresAt: time.Now().Add(holdDuration)})
+		c.heldCounts[call.Participant]++
+		if !c.isReleasing {
+			c.isReleasing = true
+			go c.releaseHeldCalls()
+		}
+	}
+	c.mutex.Unlock()
+	if !isHeld {
+		call.Resume(c.newRefusal(call.IsFramed))
+	}
+}
+
+// releaseHeldCalls returns when no call is held.
+func (c *Controller) releaseHeldCalls() {
+	for hasMore := true; hasMore; {
+		time.Sleep(releaseInterval)
+		var admitted, expired []Call
+		admitted, expired, hasMore = c.takeDecidedCalls()
+		for _, call := range admitted {
+			call.Resume(nil)
+		}
+		for _, call := range expired {
+			call.Resume(c.newRefusal(call.IsFramed))
+		}
+	}
+}
+
+func (c *Controller) takeDecidedCalls() (admitted, expired []Call, hasMore bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, lag := time.Now(), c.getLag()
+	for priority, queue := range c.heldCalls {
+		for ; len(queue) > 0; queue[0], queue = (heldCall{}), queue[1:] {
+			oldest := queue[0]
+			hasPrecedence := priority == priorityEventStream && lag < maxStreamLag && len(admitted) < maxCallBurst*c.threadCount
+			if hasPrecedence || c.spendBudgetLocked(lag) {
+				admitted = append(admitted, oldest.Call)
+			} else if !now.Before(oldest.expiresAt) {
+				expired = append(expired, oldest.Call)
+			} else {
+				break
+			}
+			if c.heldCounts[oldest.Participant]--; c.heldCounts[oldest.Participant] == 0 {
+				delete(c.heldCounts, oldest.Participant)
+			}
+		}
+		c.heldCalls[priority] = queue
+	}
+	c.isReleasing = len(c.heldCounts) > 0
+	return admitted, expired, c.isReleasing
+}
+
+func (c *Controller) newRefusal(isFramed bool) *pb.Error {
+	c.refusedCalls.Inc()
+	pause := shortPause
+	if !c.shortPauses.takeToken() {
+		c.overloadedAt.Store(new(time.Now()))
+		if !isFramed || !c.shortFramedPauses.takeToken() {
+			pause = longPause
+		}
+	}
+	refusal := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", pause)
+	refusal.RetryAfterMs = pause.Milliseconds()
+	return refusal
+}
+
+// IsOverloaded reports whether many calls have been refused within the last seconds.
+func (c *Controller) IsOverloaded() bool {
+	overloadedAt := c.overloadedAt.Load()
+	return overloadedAt != nil && time.Since(*overloadedAt) < 2*shortPause
+}
