@@ -20,7 +20,7 @@ const (
 	// WorkerCommand is the argument with which the running program must call RunWorker.
 	WorkerCommand = "member-worker"
 	// maxWorkerMembers leaves room for a second connection of each member under a limit of 16,384 open files.
-	maxWorkerMembers = 5000
+	maxWorkerMembers = 4000
 	tokenLifetime    = 24 * time.Hour
 )
 
@@ -54,7 +54,7 @@ func StartPool(ctx context.Context, access *cluster.Access, day workload.Paramet
 		}
 	}
 	for index := range pool.starts {
-		started, err := startWorker(ctx, index, max(runtime.NumCPU()/2/len(pool.starts), 1))
+		started, err := startWorker(ctx, index, max(2*runtime.NumCPU()/3/len(pool.starts), 1))
 		if err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start worker %d: %w", index, err)

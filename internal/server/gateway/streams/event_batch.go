@@ -22,7 +22,7 @@ type eventBatch struct {
 	awaitsLock bool
 }
 
-// addEvent modifies event.
+// addEvent modifies event, and keeps no reference to it.
 func (b *eventBatch) addEvent(event *pb.LedgerEvent, participant string) {
 	redactEvent(event, participant)
 	b.events, _ = pb.AppendField(b.events, eventsField, event)
@@ -35,6 +35,38 @@ func (b *eventBatch) addEvent(event *pb.LedgerEvent, participant string) {
 type eventRenderer struct {
 	journal.Renderer
 	encodedEvent []byte
+	// storage is nil before the first event.
+	storage *eventStorage
+}
+
+// eventStorage holds the messages of the frequent kinds of event, whose allocation would cost more than their decoding.
+type eventStorage struct {
+	event            pb.LedgerEvent
+	legKind          pb.LedgerEvent_Leg
+	legEvent         pb.LegEvent
+	terms            pb.SwapTerms
+	leg              pb.Leg
+	status           pb.LegStatus
+	obligationKind   pb.LedgerEvent_Obligation
+	obligationChange pb.ObligationEvent
+	obligation       pb.Obligation
+}
+
+// decodeEvent decodes encodedEvent, whose record has kind. The result is valid until either changes.
+func (r *eventRenderer) decodeEvent(kind journal.Kind) (*pb.LedgerEvent, error) {
+	if r.storage == nil {
+		r.storage = &eventStorage{}
+	}
+	s := r.storage
+	switch *s = (eventStorage{}); kind {
+	case journal.KindLeg:
+		s.event.Kind, s.legKind.Leg = &s.legKind, &s.legEvent
+		s.legEvent.Terms, s.legEvent.Leg, s.legEvent.Status = &s.terms, &s.leg, &s.status
+	case journal.KindObligation:
+		s.event.Kind, s.obligationKind.Obligation = &s.obligationKind, &s.obligationChange
+		s.obligationChange.Obligation = &s.obligation
+	}
+	return &s.event, s.event.UnmarshalVTUnsafe(r.encodedEvent)
 }
 
 // renderRecord adds each event of record to the batch that getBatch returns for each of its parties. It renders only the
@@ -52,8 +84,8 @@ func (r *eventRenderer) renderRecord(record []byte, getBatch func(participant st
 			if batch == nil || len(r.encodedEvent) == 0 {
 				continue
 			}
-			event := &pb.LedgerEvent{}
-			if err := event.UnmarshalVT(r.encodedEvent); err != nil {
+			event, err := r.decodeEvent(reader.Kind)
+			if err != nil {
 				return err
 			}
 			batch.addEvent(event, parties[side])

@@ -106,13 +106,22 @@ type feedSubscription struct {
 	mutex     sync.Mutex
 	window    *recordWindow
 	renderer  eventRenderer
-	listeners map[string][]*ledgerFollower
+	listeners map[string]*participantListeners
+	// concerned has the listeners of the record that is being distributed.
+	concerned []*participantListeners
 	// advanced, unless nil, is closed at the next change of progress.
 	advanced chan struct{}
 }
 
+// participantListeners holds the followers of one participant.
+type participantListeners struct {
+	followers []*ledgerFollower
+	// batch is nil unless the participant is a party of the record that is being distributed.
+	batch *eventBatch
+}
+
 func newSubscription(ledger *groupclient.Ledger, pacer *flushPacer) *feedSubscription {
-	s := &feedSubscription{ledger: ledger, pacer: pacer, window: &recordWindow{}, listeners: map[string][]*ledgerFollower{}}
+	s := &feedSubscription{ledger: ledger, pacer: pacer, window: &recordWindow{}, listeners: map[string]*participantListeners{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.backfill.slot = make(chan struct{}, 1)
 	return s
@@ -125,7 +134,7 @@ func (s *feedSubscription) receiveRecords() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, listeners := range s.listeners {
-		for _, listener := range listeners {
+		for _, listener := range listeners.followers {
 			listener.dropQueue()
 		}
 	}
@@ -162,28 +171,29 @@ func (s *feedSubscription) addRecord(cursor uint64, timeMS int64, data []byte) e
 }
 
 func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) error {
-	batches := map[string]*eventBatch{}
+	s.concerned = s.concerned[:0]
 	err := s.renderer.renderRecord(record, func(participant string) *eventBatch {
-		if s.listeners[participant] == nil {
+		listeners := s.listeners[participant]
+		if listeners == nil {
 			return nil
 		}
-		batch := batches[participant]
-		if batch == nil {
-			batch = &eventBatch{cursor: cursor}
-			batches[participant] = batch
+		if listeners.batch == nil {
+			listeners.batch, s.concerned = &eventBatch{cursor: cursor}, append(s.concerned, listeners)
 		}
-		return batch
+		return listeners.batch
 	})
 	if err != nil {
+		// The subscription ends, so its batches are not used again.
 		return err
 	}
 	now := time.Now()
-	deadline := now.Add(s.pacer.addBatches(len(batches)))
-	for participant, batch := range batches {
-		if len(batch.events) == 0 {
+	deadline := now.Add(s.pacer.addBatches(len(s.concerned)))
+	for _, listeners := range s.concerned {
+		batch := listeners.batch
+		if listeners.batch = nil; len(batch.events) == 0 {
 			continue
 		}
-		for _, listener := range s.listeners[participant] {
+		for _, listener := range listeners.followers {
 			listener.enqueueBatch(batch, now, deadline)
 		}
 	}
@@ -245,7 +255,10 @@ func (s *feedSubscription) addListener(
 	}
 	participant := listener.stream.participant
 	listener.resetQueue()
-	s.listeners[participant] = append(s.listeners[participant], listener)
+	if s.listeners[participant] == nil {
+		s.listeners[participant] = &participantListeners{}
+	}
+	s.listeners[participant].followers = append(s.listeners[participant].followers, listener)
 	return s.window.findRecords(participant, cursor), progress
 }
 
@@ -253,9 +266,9 @@ func (s *feedSubscription) removeListener(listener *ledgerFollower) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	participant := listener.stream.participant
-	s.listeners[participant] = slices.DeleteFunc(s.listeners[participant],
-		func(other *ledgerFollower) bool { return other == listener })
-	if len(s.listeners[participant]) == 0 {
+	listeners := s.listeners[participant]
+	listeners.followers = slices.DeleteFunc(listeners.followers, func(other *ledgerFollower) bool { return other == listener })
+	if len(listeners.followers) == 0 {
 		delete(s.listeners, participant)
 	}
 }
