@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/concurrent"
@@ -21,7 +22,10 @@ const (
 	WorkerCommand = "member-worker"
 	// maxWorkerMembers leaves room for a second connection of each member under a limit of 16,384 open files.
 	maxWorkerMembers = 4000
-	tokenLifetime    = 24 * time.Hour
+	// A gateway's write to a member on loopback wakes that member's thread, which then preempts the gateway's. On a machine
+	// with minReservingCoreCount cores, the workers therefore have workerNiceness. With fewer they would starve.
+	minReservingCoreCount, workerNiceness = 24, 10
+	tokenLifetime                         = 24 * time.Hour
 )
 
 // Pool holds the worker processes of one run. It is not safe for concurrent use.
@@ -79,7 +83,13 @@ func startWorker(ctx context.Context, index, threadCount int) (*workerProcess, e
 		return nil, err
 	}
 	started := &workerProcess{index: index, process: process, input: json.NewEncoder(input), output: json.NewDecoder(output)}
-	return started, process.Start()
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	err = process.Start()
+	if err == nil && runtime.NumCPU() >= minReservingCoreCount {
+		// A priority belongs to a thread, and only a process group names them all.
+		err = syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, workerNiceness)
+	}
+	return started, err
 }
 
 // Close ends the workers.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,9 +22,6 @@ type Controller struct {
 	getLag          func() time.Duration
 	guaranteedCalls *rateLimiter
 	threadCount     int
-	// overloadedAt is the time of the last refusal beyond shortPausesPerSecond, or nil.
-	overloadedAt                   atomic.Pointer[time.Time]
-	shortPauses, shortFramedPauses *rateLimiter
 
 	refusedCalls, refusedConnections prometheus.Counter
 	openConnections                  prometheus.Gauge
@@ -37,6 +33,8 @@ type Controller struct {
 	// heldCalls has a queue for each priority, and heldCounts the number of each participant's calls in them.
 	heldCalls  [priorityCount][]heldCall
 	heldCounts map[string]int
+	// refusalBacklogEnd is the time from which the refusals so far are within their rate.
+	refusalBacklogEnd time.Time
 	// isReleasing is true while releaseHeldCalls runs.
 	isReleasing bool
 }
@@ -57,10 +55,8 @@ func NewController(registerer prometheus.Registerer) (*Controller, error) {
 	return &Controller{
 		meter: meter, getLag: meter.getLag, threadCount: threads.GetLimit(),
 		heldCounts: map[string]int{}, budgetUpdatedAt: time.Now(),
-		shortPauses:       newRateLimiter(shortPausesPerSecond*threads.GetLimit(), shortPauseBurst*threads.GetLimit()),
-		shortFramedPauses: newRateLimiter(shortFramedPausesPerSecond*threads.GetLimit(), shortFramedPauseBurst*threads.GetLimit()),
-		guaranteedCalls:   newRateLimiter(guaranteedCallsPerSecond*threads.GetLimit(), guaranteedCallBurst),
-		refusedCalls:      refusals.WithLabelValues("call"), refusedConnections: refusals.WithLabelValues("connection"),
+		guaranteedCalls: newRateLimiter(guaranteedCallsPerSecond*threads.GetLimit(), guaranteedCallBurst),
+		refusedCalls:    refusals.WithLabelValues("call"), refusedConnections: refusals.WithLabelValues("connection"),
 		openConnections: factory.NewGauge(prometheus.GaugeOpts{Name: "open_connections", Help: "Connections of API clients."}),
 	}, nil
 }

@@ -43,7 +43,7 @@ func startCall(controller *Controller, call Call) <-chan *pb.Error {
 
 func TestLagRefusesBusyParticipantsFirstAndEventStreamsLast(t *testing.T) {
 	t.Parallel()
-	const callCount = 2000
+	const callCount = 1600
 	// The shares are those of a 100th stream, a second call and a first stream.
 	for lag, expectedShares := range map[time.Duration][3]string{
 		0:                {"all", "all", "all"},
@@ -226,35 +226,32 @@ func TestListenerKeepsItsLimitOfConnections(t *testing.T) {
 	})
 }
 
-func TestManyRefusalsAskForTheLongPause(t *testing.T) {
+func TestPauseGrowsWithTheRefusalsAndTheirCost(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		controller, lag := newTestController(t)
-		controller.shortPauses = newRateLimiter(1, 1)
-		lag.Store(int64(time.Hour))
-		for _, expected := range []time.Duration{shortPause, longPause} {
-			err := <-startCall(controller, Call{})
-			if err.GetRetryAfterMs() != expected.Milliseconds() || controller.IsOverloaded() != (expected == longPause) {
-				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
+	for _, testCase := range []struct {
+		refusalCount      int
+		isFramed          bool
+		expectedPause     time.Duration
+		expectsOverloaded bool
+	}{
+		{refusalCount: 1, expectedPause: minPause},
+		{refusalCount: 3 * httpRefusalsPerSecond, expectedPause: 3 * time.Second, expectsOverloaded: true},
+		{refusalCount: 3 * httpRefusalsPerSecond, isFramed: true, expectedPause: minPause, expectsOverloaded: true},
+		{refusalCount: 9 * framedRefusalsPerSecond, isFramed: true, expectedPause: maxPause, expectsOverloaded: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			controller, _ := newTestController(t)
+			controller.threadCount = 1
+			var refusal *pb.Error
+			for range testCase.refusalCount {
+				refusal = controller.newRefusal(testCase.isFramed)
 			}
-		}
-		if time.Sleep(longPause); controller.IsOverloaded() {
-			t.Errorf("the overload has outlasted its last refusal by %s", longPause)
-		}
-	})
-}
-
-func TestFramedRefusalsKeepTheShortPauseLonger(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		controller, lag := newTestController(t)
-		controller.shortPauses, controller.shortFramedPauses = newRateLimiter(1, 0), newRateLimiter(1, 1)
-		lag.Store(int64(time.Hour))
-		for _, expected := range []time.Duration{shortPause, longPause} {
-			err := <-startCall(controller, Call{IsFramed: true})
-			if err.GetRetryAfterMs() != expected.Milliseconds() || !controller.IsOverloaded() {
-				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
+			if refusal.RetryAfterMs != testCase.expectedPause.Milliseconds() || controller.IsOverloaded() != testCase.expectsOverloaded {
+				t.Errorf("%+v has error={%v} and is_overloaded=%t", testCase, refusal, controller.IsOverloaded())
 			}
-		}
-	})
+			if time.Sleep(maxPause); controller.IsOverloaded() {
+				t.Errorf("the overload has outlasted its last refusal by %s", maxPause)
+			}
+		})
+	}
 }

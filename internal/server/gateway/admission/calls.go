@@ -9,10 +9,10 @@ import (
 
 const (
 	// Each thread admits referenceCallsPerSecond at referenceLag. The rate falls with the square of the lag, so it settles at
-	// what the other work leaves room for: 200 a second at 200 ms.
-	referenceCallsPerSecond, referenceLag = 5000, 40 * time.Millisecond
-	// maxCallBurst, for each thread, takes about referenceLag.
-	maxCallBurst = 128
+	// what the other work leaves room for.
+	referenceCallsPerSecond, referenceLag = 5000, 25 * time.Millisecond
+	// The lag shows a call's work only later. These limits for each thread keep what is admitted meanwhile near referenceLag.
+	maxCallsPerSecond, maxCallBurst = 7000, 64
 	// maxStreamLag admits event streams and connections beyond that rate, so that members get their streams back before
 	// others post.
 	maxStreamLag = 200 * time.Millisecond
@@ -28,11 +28,12 @@ const (
 	// A participant with more than maxPreferredCalls held or in progress has the lowest priority.
 	maxPreferredCalls = 4
 
-	// A refusal over HTTP costs half as much as a post. Beyond this rate for each thread, it therefore asks for the long pause.
-	shortPausesPerSecond, shortPauseBurst = 50, 500
-	// This is the same rate for the framed protocol, whose refusals then take about a tenth of the thread.
-	shortFramedPausesPerSecond, shortFramedPauseBurst = 2500, 10_000
-	shortPause, longPause                             = time.Second, 6 * time.Second
+	// A refusal asks for a pause that grows from minPause to maxPause while there are more of them than these rates for each
+	// thread. Refusals then take about 5% of its time. One over HTTP costs half as much as a post.
+	framedRefusalsPerSecond, httpRefusalsPerSecond = 750, 150
+	minPause, maxPause                             = time.Second, 6 * time.Second
+	// IsOverloaded is true until the pause has fallen to overloadedPause.
+	overloadedPause = 250 * time.Millisecond
 )
 
 // The priorities of held calls, from the highest.
@@ -71,7 +72,7 @@ func (c *Controller) TryAdmitCall() bool {
 // spendBudgetLocked reports whether the rate for lag has room for one more call.
 func (c *Controller) spendBudgetLocked(lag time.Duration) bool {
 	now, ratio := time.Now(), float64(referenceLag)/float64(max(lag, time.Millisecond))
-	earned := referenceCallsPerSecond * ratio * ratio * now.Sub(c.budgetUpdatedAt).Seconds()
+	earned := min(referenceCallsPerSecond*ratio*ratio, maxCallsPerSecond) * now.Sub(c.budgetUpdatedAt).Seconds()
 	c.callBudget, c.budgetUpdatedAt = min(c.callBudget+earned*float64(c.threadCount), float64(maxCallBurst*c.threadCount)), now
 	if c.callBudget < 1 {
 		return false
@@ -146,13 +147,16 @@ func (c *Controller) takeDecidedCalls() (admitted, expired []Call, hasMore bool)
 
 func (c *Controller) newRefusal(isFramed bool) *pb.Error {
 	c.refusedCalls.Inc()
-	pause := shortPause
-	if !c.shortPauses.takeToken() {
-		c.overloadedAt.Store(new(time.Now()))
-		if !isFramed || !c.shortFramedPauses.takeToken() {
-			pause = longPause
-		}
+	refusalsPerSecond := httpRefusalsPerSecond
+	if isFramed {
+		refusalsPerSecond = framedRefusalsPerSecond
 	}
+	c.mutex.Lock()
+	now := time.Now()
+	backlog := min(max(c.refusalBacklogEnd.Sub(now), 0)+time.Second/time.Duration(refusalsPerSecond*c.threadCount), maxPause)
+	c.refusalBacklogEnd = now.Add(backlog)
+	c.mutex.Unlock()
+	pause := max(backlog, minPause).Round(time.Millisecond)
 	refusal := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", pause)
 	refusal.RetryAfterMs = pause.Milliseconds()
 	return refusal
@@ -160,6 +164,7 @@ func (c *Controller) newRefusal(isFramed bool) *pb.Error {
 
 // IsOverloaded reports whether many calls have been refused within the last seconds.
 func (c *Controller) IsOverloaded() bool {
-	overloadedAt := c.overloadedAt.Load()
-	return overloadedAt != nil && time.Since(*overloadedAt) < 2*shortPause
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Until(c.refusalBacklogEnd) > overloadedPause
 }

@@ -162,12 +162,16 @@ func (s *feedSubscription) addRecord(cursor uint64, timeMS int64, data []byte) e
 		}
 		s.window.addRecord(journalRecord{cursor: cursor, data: bytes.Clone(data)}, &renderer.Names)
 	}
-	s.progress.Store(&eventBatch{cursor: cursor, timeMS: timeMS})
+	s.storeProgressLocked(&eventBatch{cursor: cursor, timeMS: timeMS})
+	return nil
+}
+
+func (s *feedSubscription) storeProgressLocked(progress *eventBatch) {
+	s.progress.Store(progress)
 	if s.advanced != nil {
 		close(s.advanced)
 		s.advanced = nil
 	}
-	return nil
 }
 
 func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) error {
@@ -226,13 +230,20 @@ func (s *feedSubscription) waitForCursor(ctx context.Context, cursor uint64) {
 	}
 }
 
-// waitForTip is waitForCursor for a cursor that the ledger has applied. A replica that is slower than tipTimeout
-// leaves the caller to read the history.
+// waitForTip is waitForCursor for a cursor that the ledger has applied. A subscription that stands still for tipTimeout
+// leaves the caller to read the history. One that is merely behind does not, because those reads would delay it further.
 func (s *feedSubscription) waitForTip(ctx context.Context, cursor uint64) {
 	const tipTimeout = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, tipTimeout)
-	defer cancel()
-	s.waitForCursor(ctx, cursor)
+	for previous := uint64(0); ; {
+		progress := s.progress.Load()
+		if progress == nil || progress.cursor == previous || progress.cursor >= cursor {
+			return
+		}
+		previous = progress.cursor
+		stepCtx, cancel := context.WithTimeout(ctx, tipTimeout)
+		s.waitForCursor(stepCtx, cursor)
+		cancel()
+	}
 }
 
 // addListener gives listener every batch after progress, and returns the records from its cursor up to that. progress is

@@ -86,3 +86,24 @@ func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamAwaitsALaggingSubscriptionOnlyWhileItAdvances(t *testing.T) {
+	t.Parallel()
+	for lastCursor, expectedWait := range map[uint64]time.Duration{10: 9 * time.Second, 4: 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			subscription, startTime := newSubscription(nil, nil), time.Now()
+			subscription.progress.Store(&eventBatch{cursor: 1})
+			for cursor := uint64(2); cursor <= lastCursor; cursor++ {
+				time.AfterFunc(time.Duration(cursor-1)*time.Second, func() {
+					subscription.mutex.Lock()
+					defer subscription.mutex.Unlock()
+					subscription.storeProgressLocked(&eventBatch{cursor: cursor})
+				})
+			}
+			subscription.waitForTip(t.Context(), 10)
+			if actualWait := time.Since(startTime); actualWait != expectedWait {
+				t.Errorf("last_cursor=%d has wait=%s, expected %s", lastCursor, actualWait, expectedWait)
+			}
+		})
+	}
+}
