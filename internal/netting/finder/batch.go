@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
 
 const (
@@ -18,6 +19,10 @@ const (
 	// maxSolverWaitMS is the time for which deferred searches wait for a plan's first cycles. A million debts on long
 	// cycles, such as a restarted finder may load, take the solver half a minute.
 	maxSolverWaitMS = 2_000
+	// From minSampledBacklogCount loaded debts on, a plan is computed only if 1/batchShare of backlogSampleCount pairs lie
+	// on cycles. Otherwise a finder has netted them before, and the solver would spend minutes on cycles that are too long.
+	minSampledBacklogCount, backlogSampleCount = 50_000, 256
+	sampleScanLimit                            = 100_000
 	// maxReceiptWaitMS bounds the wait of a plan's round for the round before it.
 	maxReceiptWaitMS = 3_000
 	// maxBacklogAgeMS is how long a standby keeps a backlog for planning. By then the active finder has netted it.
@@ -35,6 +40,8 @@ type batchState struct {
 	// backlogCount counts the debts that have entered the graph without a search, the last at backlogAtMS.
 	backlogCount int
 	backlogAtMS  int64
+	// isBacklogLoaded tells that some of them are from a ledger's open state.
+	isBacklogLoaded bool
 	// needsCover is true if a cycle may contain no queued search.
 	// wasIncomplete is true if that will be so when a ledger returns.
 	needsCover, wasIncomplete bool
@@ -103,7 +110,7 @@ func (f *Finder) addToBacklog(added debt) {
 
 // finishLoading makes a ledger usable. A job that ran during the loading has left its debts out.
 func (f *Finder) finishLoading(ledger graph.Ledger) {
-	f.batch.backlogAtMS = f.nowMS
+	f.batch.backlogAtMS, f.batch.isBacklogLoaded = f.nowMS, f.batch.backlogCount > 0
 	f.updateUsable(ledger)
 }
 
@@ -120,17 +127,36 @@ func (f *Finder) isWorthPlanning(postingCount int, isBurst bool) bool {
 	return isBatch && f.isActive && f.batch.job == nil && len(f.batch.cycles) == 0 && f.isBatchSized(postingCount)
 }
 
+// isBacklogNetted reports whether the backlog is large and loaded, and few of its debts lie on a fundable cycle.
+func (f *Finder) isBacklogNetted() bool {
+	if !f.batch.isBacklogLoaded || f.batch.backlogCount < minSampledBacklogCount {
+		return false
+	}
+	pairs, searcher, cyclicCount := f.graph.CopyPairs(), f.workers[0].searcher, 0
+	for index := 0; index < backlogSampleCount && len(pairs) > 0; index++ {
+		pair := pairs[index*len(pairs)/backlogSampleCount]
+		ledgers := f.graph.GetLedgers(pair)
+		query := pairgraph.Query{
+			First: pair, FirstLedgers: ledgers, Ledgers: f.getCycleLedgers(ledgers.GetFirst()), ScanLimit: sampleScanLimit,
+		}
+		if searcher.FindCycle(query) == graph.OutcomeFound {
+			cyclicCount++
+		}
+	}
+	return cyclicCount*batchShare < backlogSampleCount
+}
+
 func (f *Finder) startJobIfDue() {
 	batch := &f.batch
 	if batch.backlogCount > 0 && !f.isActive && f.nowMS > batch.backlogAtMS+maxBacklogAgeMS {
-		batch.backlogCount, batch.needsCover = 0, true
+		batch.backlogCount, batch.isBacklogLoaded, batch.needsCover = 0, false, true
 	}
 	if !f.isActive || batch.job != nil || len(batch.cycles) > 0 {
 		return
 	}
 	job := &Job{workerCount: f.config.WorkerCount}
 	switch {
-	case f.isBatchSized(batch.backlogCount):
+	case f.isBatchSized(batch.backlogCount) && !f.isBacklogNetted():
 		for rest := f.usableLedgers; rest != 0; rest &^= f.getCycleLedgers(rest.GetFirst()) {
 			job.problems = append(job.problems, f.copyProblem(f.getCycleLedgers(rest.GetFirst())))
 		}
@@ -149,7 +175,7 @@ func (f *Finder) startJobIfDue() {
 	if batch.backlogCount < minSlowBurstCount {
 		batch.exclusiveUntilMS += maxPlanWaitMS
 	}
-	batch.job, batch.backlogCount, batch.needsCover = job, 0, false
+	batch.job, batch.backlogCount, batch.isBacklogLoaded, batch.needsCover = job, 0, false, false
 	// No sweep starts beside this job. Unless it is a cover, which is short, new debts need their own searches.
 	f.sweeps.isEnabled = f.sweeps.isEnabled && job.isCover
 }

@@ -24,6 +24,9 @@ func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }
 // PaceEveryRelease treats a release of any size as a large one.
 func (f *Finder) PaceEveryRelease() { f.releases.isForced = true }
 
+// IsCover reports whether the job only lists pairs to search.
+func (j *Job) IsCover() bool { return j.isCover }
+
 // GetHeldObligationCount returns the number of obligations of which the finder has a record.
 func (f *Finder) GetHeldObligationCount() int { return f.held.records.GetCount() }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -385,5 +386,38 @@ func TestSlowPlanOfARestartedFinderDelaysNoFundedCycleForLong(t *testing.T) {
 	}
 	if len(f.queued) != 1 {
 		t.Errorf("%d cycles have started, expected 1", len(f.queued))
+	}
+}
+
+func TestRestartedFinderPlansALargeBacklogOnlyIfItIsNotNetted(t *testing.T) {
+	t.Parallel()
+	const debtCount = 54_000
+	for ringLength, expectsCover := range map[int]bool{swap.MaxHops: false, swap.MaxHops + 1: true} {
+		var encoder journal.Encoder
+		encoder.BeginBatch(journal.Header{})
+		for index := range debtCount {
+			encoder.AddAccountOpened(uint32(index), fmt.Sprint("p", index))
+		}
+		for index := range debtCount {
+			encoder.AddPair(uint32(index), uint32(index/ringLength*ringLength+(index+1)%ringLength), 10)
+		}
+		// One short cycle is left in either case.
+		encoder.AddPair(1, 0, 10)
+		core := finder.New(newConfig())
+		if _, err := core.NewDecoder(1).DecodeOpenState(pb.Encode(&pb.LedgerQueryResult{DebtGraph: encoder.GetBatch()}), core.Apply); err != nil {
+			t.Fatal(err)
+		}
+		core.SetActive(true)
+		cycles, job := core.Plan(0), core.TakeJob()
+		if job.IsCover() != expectsCover {
+			t.Fatalf("is_cover=%t with ring_length=%d, expected %t", job.IsCover(), ringLength, expectsCover)
+		}
+		job.Run(core.ApplyJobResult)
+		for step := range int64(10) {
+			cycles = append(cycles, core.Plan(step*stepMS)...)
+		}
+		if expectsCover && len(cycles) != 1 {
+			t.Errorf("%d cycles have started, expected 1", len(cycles))
+		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// Cycles of a larger release start while those in flight finish within two commit delays and releaseDelayMS, or are
 	// fewer than minReleaseInFlightCount. New postings queue behind them at the ledgers.
 	releaseDelayMS          = 400
-	minReleaseInFlightCount = 4_000
+	minReleaseInFlightCount = 1_000
 	// minReleaseStepCount debts are linked in a step even so, while there is any capacity.
 	minReleaseStepCount = 32
 	// No debts are linked while maxReleaseChangeCount searches wait for a sweep.
