@@ -135,16 +135,20 @@ func TestLongReadKeepsTheLease(t *testing.T) {
 	})
 }
 
-// measuringEnvironment records the size of the largest answer that has obligations.
+// measuringEnvironment records the size of the largest answer that has obligations, and that of all batches.
 type measuringEnvironment struct {
 	*fixture
 	maxAnswerBytes int
+	journalBytes   int
 }
 
 func (e *measuringEnvironment) QueryLedger(
 	ctx context.Context, number uint32, query *pb.LedgerQuery,
 ) (*pb.LedgerQueryResult, *pb.Error) {
 	result, err := e.fixture.QueryLedger(ctx, number, query)
+	for _, batch := range result.GetDay().GetBatches() {
+		e.journalBytes += len(batch)
+	}
 	if len(result.Obligations) > 0 {
 		e.maxAnswerBytes = max(e.maxAnswerBytes, result.SizeVT())
 	}
@@ -177,13 +181,17 @@ func TestCloseReadsOpenDebtsInPages(t *testing.T) {
 func TestCloseReadsNoDebtThatIsNotDue(t *testing.T) {
 	f := newFixture(t)
 	for index := range 100 {
-		f.applyText(1, fmt.Sprintf(`post {debtor: "alice" id: "%d" creditor: "bob" amount: 1 value_date: %d}`, index, monday+9))
+		f.applyText(1, fmt.Sprintf(`post {debtor: "alice" id: "%d" creditor: "bob" amount: 1 value_date: %d reference: %q}`,
+			index, monday+9, strings.Repeat("r", 100)))
 	}
 	environment := &measuringEnvironment{fixture: f}
 	f.closer = closing.NewCloser(environment, "gateway-1")
 	f.closeDayWithPayments(monday)
 	if phase := f.readCalendar().ListDays()[0].Phase; phase != pb.DayClosed || environment.maxAnswerBytes != 0 {
 		t.Errorf("phase=%s and an answer has %d bytes of debts, expected %s and 0", phase, environment.maxAnswerBytes, pb.DayClosed)
+	}
+	if environment.journalBytes >= 100*100 {
+		t.Errorf("the batches have %d bytes, expected less than the posts' references", environment.journalBytes)
 	}
 }
 
@@ -196,4 +204,15 @@ func TestEntryOfAPostponedDebtHasItsReference(t *testing.T) {
 	f.claimLeg(1, "cycle")
 	f.closeDay(monday)
 	f.requireStatements("0 +100 -30rent 70", "0 +30 30 unpaid=70")
+}
+
+func TestPostInTheEntryOfTheCutOffIsUnpaid(t *testing.T) {
+	f := newFixture(t)
+	f.applyPayload(1, machine.RoleGateway, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{
+		pb.NewAdvanceCommand(&pb.LedgerDay{Date: monday, Phase: pb.DayCutOff, LedgerCount: 2}),
+		{Kind: &pb.LedgerCommand_Post{Post: &pb.PostCommand{Debtor: "alice", Id: "last", Creditor: "bob", Amount: 7}}},
+	}}))
+	f.applyText(1, `post {debtor: "alice" id: "later" creditor: "bob" amount: 8}`)
+	f.advanceCloses()
+	f.requireStatements("0 +100 100 unpaid=100rent unpaid=7", "0 0 unpaid=100")
 }

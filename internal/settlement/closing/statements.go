@@ -138,7 +138,10 @@ func (t *statementTask) readAccountsAndJournal(ctx context.Context, collector *d
 		pageEnds, query.PageToken = append(pageEnds, pageEnd{page.Cursor, uint32(len(accounts.names))}), page.NextPageToken
 	}
 	accounts.rankAccounts()
-	return t.readJournal(ctx, collector.lastCursor, pageEnds[len(pageEnds)-1].cursor, func(cursor uint64, batch []byte) error {
+	span := &pb.JournalRange{
+		AfterCursor: collector.lastCursor, LastCursor: pageEnds[len(pageEnds)-1].cursor, PostsCursor: collector.day.CutOffCursor,
+	}
+	return t.readJournal(ctx, span, func(cursor uint64, batch []byte) error {
 		for ; pageEnds[0].cursor < cursor; pageEnds = pageEnds[1:] {
 			accounts.finalCount = pageEnds[0].accountCount
 		}
@@ -146,14 +149,14 @@ func (t *statementTask) readAccountsAndJournal(ctx context.Context, collector *d
 	})
 }
 
-// readJournal fetches each page while it visits the previous one.
+// readJournal fetches each page while it visits the previous one. It modifies span.
 func (t *statementTask) readJournal(
-	ctx context.Context, afterCursor, lastCursor uint64, visit func(cursor uint64, batch []byte) error,
+	ctx context.Context, span *pb.JournalRange, visit func(cursor uint64, batch []byte) error,
 ) *pb.Error {
 	var page, nextPage *pb.DayResult
 	steps := [...]func() *pb.Error{
 		func() *pb.Error {
-			query := &pb.DayQuery_Journal{Journal: &pb.JournalRange{AfterCursor: afterCursor, LastCursor: lastCursor}}
+			query := &pb.DayQuery_Journal{Journal: span}
 			result, err := t.queryLedger(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: query}}})
 			nextPage = result.GetDay()
 			return err
@@ -172,7 +175,7 @@ func (t *statementTask) readJournal(
 		if page = nextPage; err != nil || len(page.GetCursors()) == 0 {
 			return err
 		}
-		afterCursor = page.Cursors[len(page.Cursors)-1]
+		span.AfterCursor = page.Cursors[len(page.Cursors)-1]
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxScannedJournalBytes take a page about 100 ms.
+const maxScannedJournalBytes = 32 << 20
+
 func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) historyStep {
 	result.Day = &pb.DayResult{}
 	switch kind := query.Kind.(type) {
@@ -73,15 +76,20 @@ func (l *Ledger) readJournal(query *pb.JournalRange, result *pb.DayResult) histo
 	view := l.captureView("")
 	return func(history machine.HistoryReader) error {
 		fillPage := func(afterCursor uint64) error {
-			byteCount := 0
+			var byteCount, scannedByteCount int
 			result.Cursors, result.Batches = nil, nil
 			return history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {
 				if cursor > query.LastCursor {
 					return false
 				}
-				result.Cursors, result.Batches = append(result.Cursors, cursor), append(result.Batches, bytes.Clone(batch))
-				byteCount += len(batch)
-				return byteCount < pb.MaxPageBytes
+				copyBatch := journal.CopyWithoutPosts
+				if query.PostsCursor == 0 || cursor == query.PostsCursor {
+					copyBatch = bytes.Clone
+				}
+				copied := copyBatch(batch)
+				result.Cursors, result.Batches = append(result.Cursors, cursor), append(result.Batches, copied)
+				byteCount, scannedByteCount = byteCount+len(copied), scannedByteCount+len(batch)
+				return byteCount < pb.MaxPageBytes && scannedByteCount < maxScannedJournalBytes
 			})
 		}
 		if query.AfterCursor != 0 {

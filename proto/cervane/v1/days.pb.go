@@ -2436,8 +2436,10 @@ func (*DayQuery_Archive) isDayQuery_Kind() {}
 type JournalRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 starts at the oldest retained batch.
-	AfterCursor   uint64 `protobuf:"varint,1,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
-	LastCursor    uint64 `protobuf:"varint,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	AfterCursor uint64 `protobuf:"varint,1,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	LastCursor  uint64 `protobuf:"varint,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	// Unless 0, the ledger may leave out the posts of every batch but the one at this cursor.
+	PostsCursor   uint64 `protobuf:"varint,3,opt,name=posts_cursor,json=postsCursor,proto3" json:"posts_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2482,6 +2484,13 @@ func (x *JournalRange) GetAfterCursor() uint64 {
 func (x *JournalRange) GetLastCursor() uint64 {
 	if x != nil {
 		return x.LastCursor
+	}
+	return 0
+}
+
+func (x *JournalRange) GetPostsCursor() uint64 {
+	if x != nil {
+		return x.PostsCursor
 	}
 	return 0
 }
@@ -2937,11 +2946,12 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0eopen_legs_date\x18\x02 \x01(\rH\x00R\fopenLegsDate\x124\n" +
 	"\ajournal\x18\x03 \x01(\v2\x18.cervane.v1.JournalRangeH\x00R\ajournal\x127\n" +
 	"\aarchive\x18\x04 \x01(\v2\x1b.cervane.v1.ArchiveLocationH\x00R\aarchiveB\x06\n" +
-	"\x04kind\"R\n" +
+	"\x04kind\"u\n" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\xb3\x04\n" +
+	"lastCursor\x12!\n" +
+	"\fposts_cursor\x18\x03 \x01(\x04R\vpostsCursor\"\xb3\x04\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +

@@ -2115,6 +2115,11 @@ func (m *JournalRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PostsCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostsCursor))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCursor))
 		i--
@@ -3285,6 +3290,9 @@ func (m *JournalRange) SizeVT() (n int) {
 	}
 	if m.LastCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCursor))
+	}
+	if m.PostsCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PostsCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8623,6 +8631,25 @@ func (m *JournalRange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostsCursor", wireType)
+			}
+			m.PostsCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostsCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
