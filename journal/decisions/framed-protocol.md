@@ -29,3 +29,31 @@ Only the last one was built. The others' figures are estimates from the profile.
 - A call's goroutine writes its response and its end in one system call. The reader answers probes itself.
 - The SDK's side is an `http.RoundTripper` below Connect, so its pool, retries and errors are unchanged.
 - A client behind `HTTPS_PROXY` stays on HTTP/2, because net/http does not return the tunnel.
+
+## Why an overload did not end
+
+The guess in the first journal was a storm of reconnections. A profile of the old gateway confirmed one: with a single address and no failure, TLS
+handshakes were 11% of an overloaded gateway, beside 17% of collection assists. The SDK's search now waits 0.5 ms longer for each stream of the silent gateway,
+up to 3 s, so such a gateway can pause for 2 s without one. The price is that a frozen gateway with 6,000 streams is left up to 3 s later.
+
+That was not the main cause. With the framed protocol and that delay, 60,000 posts/s still collapsed, and there were four more.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A call was held only after its session had begun. Once the lag made the poll of revocations late, each call polled for it every 10 ms, for 3 s | `admitCall` 42% and collection 42% of a gateway that accepted 24 to 230 posts/s; its memory rose from 0.9 to 3.1 GiB | A call is scheduled before anything else, and waits in a queue without a goroutine. The wait for the poll is a notification |
+| The lag shows a call's work late. The first rate law, 5,000 × (40 ms / lag)² without a limit, admits 1,800 calls before the lag reacts | The lag alternated between 40 and 1,000 ms, and the posting limiter refused the bursts | At most 7,000 calls a second for each thread, and a reference of 25 ms |
+| A pause of 1 s, on the guess that a framed refusal is nearly free | 6,400 refusals/s on a gateway. A refusal is a read, a write and a goroutine, about 75 µs | The pause grows with the refusals' backlog, from 1 to 6 s, so they stay near 750 a second for each thread |
+| A resuming stream read the ledger's history if the subscription was 2 s behind | Up to 1,600 pages/s for a gateway, and the ledgers rose from 4 to 7 cores | It waits while the subscription advances |
+
+Events cannot be refused, and an overload raises them from 6 to 14 for each post, because refused posts break the planted chains. Their decoding now reuses its
+messages, and a record looks each party up once.
+
+The load generator was part of the old measurement: five workers with 32 threads each, whose collections took the machine. They now share two thirds of the
+cores, at a lower priority.
+
+## A starved gateway
+
+A gateway whose sleeps of 100 ms are 60 ms late for 4.5 s, while it uses under a quarter of its threads, says so in its answers to probes. A saturated one does not,
+because its clients would bring their load along. A client with calls in progress probes at the gateway's interval, at most every 3 s, which also limits the moves to 250 a
+second. It leaves only for a gateway that is ready and not starved. Failing `/readyz` instead would let a load balancer remove every gateway of a busy machine.
+An idle stream stays until its client's next call.
