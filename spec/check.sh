@@ -14,7 +14,7 @@ check_case() {
   mkdir "$output_directory/$name"
   cd "$output_directory/$name"
   cp "$spec_directory"/*.pml .
-  [[ $name =~ ^(fence|archive|lease|outcome)- ]] && model=${name%%-*}.pml
+  [[ $name =~ ^(fence|archive|lease|outcome|cash)- ]] && model=${name%%-*}.pml
   # A failing search ends early, so its time is that of the compiler.
   [ "$expected" = pass ] && optimization=-O1
   spin "${@/#/-D}" -a "$model" >report.txt

@@ -25,6 +25,7 @@ func newChaosCommand() *cobra.Command {
 		options   replay.Options
 		meanGap   time.Duration
 		losesData bool
+		tradeRate float64
 	)
 	parameters := workload.NewDefaultParameters()
 	parameters.Seed, parameters.Duration, parameters.Rate = drawSeed(), 30*time.Second, getAffordableRate()
@@ -39,7 +40,7 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			progress := command.ErrOrStderr()
-			selected := chaos.BuildCase(parameters, meanGap, options, progress)
+			selected := chaos.BuildCase(parameters, meanGap, tradeRate, options, progress)
 			if losesData {
 				selected = chaos.BuildLossCase(parameters)
 			}
@@ -59,6 +60,9 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 		"also write the results of a replay to this `directory`")
 	command.Flags().BoolVar(&losesData, "lose-data", false,
 		"instead lose writes of a ledger, and with an odd seed of a shard, and check the completion of the lost legs")
+	command.Flags().Float64Var(&tradeRate, "trades", 0,
+		"also post this `number` of trades a second, with cancellations, moves and closes, and reconcile their balances")
+	command.MarkFlagsMutuallyExclusive("lose-data", "trades")
 	command.MarkFlagsMutuallyExclusive("lose-data", "fault-gap")
 	command.MarkFlagsMutuallyExclusive("lose-data", "output")
 	addLocalClusterFlags(command, &local)

@@ -33,7 +33,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Settle a sample day on a local 14-ledger cluster while leaders are killed",
 		Long: `Start the standard profile, post a generated day, kill a ledger's leader and then the
 coordinator's leader, audit the five promises and stop the cluster. The rate is the required peak
-of 2,000 cycles a second, or less on a small machine.`,
+of 2,000 cycles a second, or less on a small machine. Then show a move between ledgers and a currency trade.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.NewSettings(local.Overrides...)
@@ -81,5 +81,8 @@ func runDemo(command *cobra.Command, settings config.Settings, local cluster.Opt
 		settings.LedgerCount, len(settings.ListNodeIDs()), parameters.ParticipantCount, parameters.Rate, demoLength)
 	options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
 	report, err := replay.RunLocal(command.Context(), local, day, options)
-	return errors.Join(err, printRunReport(command, report))
+	if err = errors.Join(err, printRunReport(command, report)); err != nil {
+		return err
+	}
+	return showMoveAndTrade(command.Context(), command.ErrOrStderr())
 }

@@ -221,8 +221,8 @@ func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS i
 	switch {
 	case d.Pool != nil:
 		return workload.ParseScheduledMS(cycle.SubmissionId)
-	case slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return len(leg.Allocations) == 0 }):
-		// A found cycle that was refused names only pairs.
+	case slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return len(leg.Allocations) == 0 || leg.GetPurpose() != nil }):
+		// A found cycle that was refused names only pairs, and a move or a trade no obligation.
 		return cycle.SubmittedAtMs - startMS
 	case d.postings != nil:
 		return d.postings.findLastAtMS(cycle.Legs)

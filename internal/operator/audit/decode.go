@@ -36,7 +36,6 @@ type decodedEvent struct {
 	obligation      pb.Obligation
 	transfer        pb.TransferEvent
 	account         pb.Account
-	trade           *pb.Trade
 	// actor is decoded only with a transfer.
 	actor pb.Actor
 	// encoded is the whole event.
@@ -97,9 +96,6 @@ func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
 		err = errors.Join(e.transfer.UnmarshalVTUnsafe(body), e.actor.UnmarshalVTUnsafe(actor))
 		keys.accounts = append(keys.accounts, hashText(e.transfer.Payer), hashText(e.transfer.Payee))
 		keys.writes = append(keys.writes, getTransferWrite(&e.transfer).getFingerprint())
-	case fieldTrade:
-		e.trade = &pb.Trade{}
-		err = e.trade.UnmarshalVTUnsafe(body)
 	case fieldAccount:
 		e.account = pb.Account{}
 		err = e.account.UnmarshalVTUnsafe(body)

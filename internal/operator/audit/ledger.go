@@ -145,7 +145,7 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 			l.observeTransfer(&event.transfer, event.actor.Subject)
 			l.observeFundingTransfer(&event.transfer, &event.actor)
 		case fieldTrade:
-			l.observeTrade(event.trade)
+			l.observeTrade(l.decodeWholeEvent(event).GetTrade())
 		case fieldLeg:
 			// A transition commits with its batch, whatever time its event states.
 			l.observeLeg(&event.leg, l.timeMS)

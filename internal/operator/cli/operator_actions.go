@@ -37,7 +37,7 @@ func getChangedAmount(action *pb.OperatorAction) int64 {
 	case pb.ActionKind_ACTION_KIND_CANCEL:
 		return action.Obligation.GetCancelled()
 	case pb.ActionKind_ACTION_KIND_AMEND, pb.ActionKind_ACTION_KIND_HOLD, pb.ActionKind_ACTION_KIND_RELEASE,
-		pb.ActionKind_ACTION_KIND_CONFIRM:
+		pb.ActionKind_ACTION_KIND_CONFIRM, pb.ActionKind_ACTION_KIND_TRADE:
 		return 0
 	}
 	return action.Amount

@@ -43,6 +43,15 @@ func (l *Ledger) describeLargeWrite(command *pb.LedgerCommand) *pb.Approval {
 			Kind: action.Kind, Participant: action.Participant, Counterparty: action.Counterparty, Amount: source.Amount,
 			WriteId: requestID, Details: describePayout(source.Beneficiary, source.Reference),
 		}
+	case *pb.LedgerCommand_PostTrade:
+		post := kind.PostTrade
+		owner, requestID = post.Party, post.Counterparty+"\x00\x00"+post.Id
+		approval = &pb.Approval{
+			Kind: pb.ActionKind_ACTION_KIND_TRADE, Participant: post.Party, Counterparty: post.Counterparty, WriteId: post.Id,
+		}
+		if trade, err := swap.BuildTrade(post); err == nil {
+			approval.Amount, approval.Details = trade.First.Amount, formatTerms(trade, post.Party)
+		}
 	case *pb.LedgerCommand_DecideWithdrawal:
 		decision := kind.DecideWithdrawal
 		withdrawal := l.withdrawals.FindItem(joinWithdrawalID(decision.Participant, decision.Id))
@@ -58,7 +67,9 @@ func (l *Ledger) describeLargeWrite(command *pb.LedgerCommand) *pb.Approval {
 		approval = &pb.Approval{Kind: pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, Amount: change.Amount, WriteId: requestID}
 	}
 	isRemoval := approval.GetKind() == pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD && approval.Amount == 0
-	if approval.GetAmount() <= l.approvalThreshold && !isRemoval {
+	// This ledger cannot value the second side of a trade, so every trade counts as large.
+	isTrade := approval.GetKind() == pb.ActionKind_ACTION_KIND_TRADE
+	if approval.GetAmount() <= l.approvalThreshold && !isRemoval && !isTrade {
 		return nil
 	}
 	key := machine.NewIDKey(idRequest, owner, requestID)

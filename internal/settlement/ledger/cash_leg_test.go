@@ -293,3 +293,16 @@ func TestJobLeaseHasOneHolder(t *testing.T) {
 	f.advanceTo(startMS + swap.JobLeaseMS)
 	requireHeld("second", true)
 }
+
+func TestOperatorsTradeAwaitsApproval(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	threshold := &pb.SetApprovalThresholdRequest{RequestId: "threshold", Amount: 1000}
+	f.asOperator("olga").expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_SetApprovalThreshold{SetApprovalThreshold: threshold}}, codeSuccess)
+	f.asMember("alice").expectWrite(buildTradePost("alice"), codeSuccess)
+	approval := f.asOperator("olga").expectWrite(buildTradePost("bob"), codeApprovalPending).Approval
+	f.expectTrade(pb.TradeUnmatched, 0)
+	f.asOperator("omar").decideApproval(approval.Id, pb.ApprovalApproved, codeSuccess)
+	f.expectTrade(pb.TradeMatched, 0)
+	f.asOperator("olga").expectWrite(buildTradePost("bob"), codeSuccess)
+}

@@ -90,6 +90,9 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 		action.Amount = cmp.Or(change.Paid, change.Obligation.Amount)
 	case *pb.LedgerEvent_Transfer:
 		describeTransferAction(action, kind.Transfer)
+	case *pb.LedgerEvent_Trade:
+		action.Kind, action.Amount = pb.ActionKind_ACTION_KIND_TRADE, kind.Trade.First.Amount
+		action.Details = fmt.Sprintf("id=%q state=%s", kind.Trade.Id, kind.Trade.State)
 	case *pb.LedgerEvent_Leg:
 		terms := kind.Leg.Terms
 		action.Kind, action.Amount = legActionKinds[kind.Leg.Status.GetState()], terms.Amount

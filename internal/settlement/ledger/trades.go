@@ -77,7 +77,8 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 		existing = l.loadClosedTrade(key)
 	}
 	if existing != nil && computeTradeDigest(existing) != digest {
-		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "trade id=%q was posted with %s", key.ID, formatTerms(existing, request.Party))
+		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "trade id=%q was posted with other terms; party=%q would need %s",
+			key.ID, request.Party, formatTerms(existing, request.Party))
 	}
 	switch ownSide, _ := existing.GetSides(request.Party); {
 	case ownSide.GetIsPosted():
@@ -107,8 +108,8 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 // formatTerms describes trade as party would post it.
 func formatTerms(trade *pb.Trade, party string) string {
 	paid, received := trade.GetSides(party)
-	return fmt.Sprintf("other terms: for party=%q, pay_ledger=%d, pay_amount=%d, receive_ledger=%d, receive_amount=%d, "+
-		"value_date=%q and slice_count=%d", party, paid.Ledger, paid.Amount, received.Ledger, received.Amount, trade.ValueDate, trade.SliceCount)
+	return fmt.Sprintf("pay_ledger=%d pay_amount=%d receive_ledger=%d receive_amount=%d value_date=%q slice_count=%d",
+		paid.Ledger, paid.Amount, received.Ledger, received.Amount, trade.ValueDate, trade.SliceCount)
 }
 
 // admitTrade opens both parties' accounts, or returns a rejection. It stores a final one, so that a delayed duplicate

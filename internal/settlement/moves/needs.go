@@ -23,6 +23,8 @@ type transfer struct {
 	role        pb.MoveRole
 	from, to    uint32
 	amount      int64
+	// shortfall is what the participant lacks on the ledger to before the round.
+	shortfall int64
 }
 
 // ledgerAmount is a member's spare cash or shortfall on one ledger.
@@ -39,6 +41,8 @@ type memberNeeds struct {
 	// netShortfalls remain even if every debtor pays. grossShortfalls are the further debts, which receipts would cover,
 	// but which may be what those receipts wait for.
 	netShortfalls, grossShortfalls []ledgerAmount
+	// shortfalls has the sums of both.
+	shortfalls []ledgerAmount
 }
 
 func appendPositive(list []ledgerAmount, ledger uint32, amount int64) []ledgerAmount {
@@ -49,7 +53,7 @@ func appendPositive(list []ledgerAmount, ledger uint32, amount int64) []ledgerAm
 }
 
 // listTransfers returns the members' transfers, those for net shortfalls first.
-func listTransfers(book Book) (transfers []*transfer) {
+func listTransfers(book Book, coversGross bool) (transfers []*transfer) {
 	var members []*memberNeeds
 	byName := map[string]*memberNeeds{}
 	for _, ledger := range slices.Sorted(maps.Keys(book)) {
@@ -61,6 +65,7 @@ func listTransfers(book Book) (transfers []*transfer) {
 			}
 			shortfall := position.Payable - position.Funds
 			member.spare = appendPositive(member.spare, ledger, -shortfall)
+			member.shortfalls = appendPositive(member.shortfalls, ledger, shortfall)
 			member.netShortfalls = appendPositive(member.netShortfalls, ledger, max(shortfall, 0)-position.Receivable)
 			member.grossShortfalls = appendPositive(member.grossShortfalls, ledger, min(shortfall, position.Receivable))
 		}
@@ -69,7 +74,9 @@ func listTransfers(book Book) (transfers []*transfer) {
 		transfers = member.coverShortfalls(transfers, member.netShortfalls)
 	}
 	for _, member := range members {
-		transfers = member.coverShortfalls(transfers, member.grossShortfalls)
+		if coversGross {
+			transfers = member.coverShortfalls(transfers, member.grossShortfalls)
+		}
 	}
 	return transfers
 }
@@ -82,7 +89,8 @@ func (m *memberNeeds) coverShortfalls(transfers []*transfer, shortfalls []ledger
 	for len(m.spare) > 0 && len(shortfalls) > 0 {
 		source, target := &m.spare[0], &shortfalls[0]
 		amount := min(source.amount, target.amount, swap.MaxAmount)
-		transfers = append(transfers, &transfer{m.name, pb.MoveRole_MOVE_ROLE_AUTOMATIC, source.ledger, target.ledger, amount})
+		total := m.shortfalls[slices.IndexFunc(m.shortfalls, func(item ledgerAmount) bool { return item.ledger == target.ledger })]
+		transfers = append(transfers, &transfer{m.name, pb.MoveRole_MOVE_ROLE_AUTOMATIC, source.ledger, target.ledger, amount, total.amount})
 		if source.amount -= amount; source.amount == 0 {
 			m.spare = m.spare[1:]
 		}

@@ -12,6 +12,13 @@ import (
 // request ID gets a final outcome by the usual path.
 const absentProvider = "$provider"
 
+// The first netRoundCount rounds of a close leave debts to the receipts that cover them, so the providers need less.
+const netRoundCount = 10
+
+// A little cash can turn a large cycle of debts across ledgers for thousands of rounds. After fullRoundCount rounds, a close
+// therefore skips a swap that covers less than 1/maxShortfallRatio of the shortfall of each of its members.
+const fullRoundCount, maxShortfallRatio = 20, 10
+
 // route is a pair of a transfer's from and to.
 type route [2]uint32
 
@@ -21,12 +28,27 @@ type planner struct {
 	queues    map[route][]*transfer
 	providers providerPool
 	swaps     []*pb.CycleSubmission
+	// skipsSmall is true after fullRoundCount rounds.
+	skipsSmall bool
 }
 
-// PlanMoves returns swaps, without IDs, that the book's funds cover all at once.
-func PlanMoves(book Book) []*pb.CycleSubmission {
-	p := &planner{ledgers: slices.Sorted(maps.Keys(book)), queues: map[route][]*transfer{}}
-	transfers := listTransfers(book)
+// PlanDayMoves returns swaps, without IDs, that the book's funds cover all at once.
+func PlanDayMoves(book Book) []*pb.CycleSubmission {
+	return planMoves(book, listTransfers(book, true), false)
+}
+
+// PlanCloseMoves is PlanDayMoves for the next round of a close.
+func PlanCloseMoves(book Book, completedRoundCount int) []*pb.CycleSubmission {
+	if completedRoundCount < netRoundCount {
+		if swaps := planMoves(book, listTransfers(book, false), false); len(swaps) > 0 {
+			return swaps
+		}
+	}
+	return planMoves(book, listTransfers(book, true), completedRoundCount >= fullRoundCount)
+}
+
+func planMoves(book Book, transfers []*transfer, skipsSmall bool) []*pb.CycleSubmission {
+	p := &planner{ledgers: slices.Sorted(maps.Keys(book)), queues: map[route][]*transfer{}, skipsSmall: skipsSmall}
 	p.providers = newProviderPool(book, transfers)
 	for _, added := range transfers {
 		p.queues[route{added.from, added.to}] = append(p.queues[route{added.from, added.to}], added)
@@ -110,7 +132,7 @@ func (p *planner) addSwap(path []uint32) bool {
 			p.dropTransfer(ring[index])
 			return true
 		}
-		ring = append(ring, &transfer{provider.Participant, pb.MoveRole_MOVE_ROLE_PROVIDER, to, from, provider.Available})
+		ring = append(ring, &transfer{provider.Participant, pb.MoveRole_MOVE_ROLE_PROVIDER, to, from, provider.Available, 0})
 	}
 	amount := swap.MaxAmount
 	for _, part := range ring {
@@ -124,7 +146,9 @@ func (p *planner) addSwap(path []uint32) bool {
 	if provider != nil {
 		provider.Available -= amount
 	}
-	p.swaps = append(p.swaps, buildSwap(ring, amount))
+	if !p.skipsSmall || slices.ContainsFunc(members, func(member *transfer) bool { return amount >= member.shortfall/maxShortfallRatio }) {
+		p.swaps = append(p.swaps, buildSwap(ring, amount))
+	}
 	return true
 }
 

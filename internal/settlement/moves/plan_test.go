@@ -49,7 +49,7 @@ func TestProviderCoversOnlyUnmatchedNeeds(t *testing.T) {
 	addNeed(book, "carol", 2, 3, 60)
 	addNeed(book, "dave", 3, 1, 50)
 	expected := []string{"30 bob@2 alice@1", "50 dave@3 carol@2 alice@1", "10 bank@3 carol@2 alice@1", "10 bank@2 alice@1"}
-	if actual := describeSwaps(moves.PlanMoves(book)); !slices.Equal(actual, expected) {
+	if actual := describeSwaps(moves.PlanDayMoves(book)); !slices.Equal(actual, expected) {
 		t.Fatalf("swaps=%q, expected %q", actual, expected)
 	}
 }
@@ -60,9 +60,25 @@ func TestCashGoesFirstWhereNoReceiptCoversDebts(t *testing.T) {
 	book[1].Positions = []*pb.CashPosition{{Participant: "alice", Funds: 70, Payable: 10}}
 	book[2].Positions = []*pb.CashPosition{{Participant: "alice", Payable: 500, Receivable: 500}}
 	book[3].Positions = []*pb.CashPosition{{Participant: "alice", Payable: 50}}
+	if actual := describeSwaps(moves.PlanCloseMoves(book, 0)); !slices.Equal(actual, []string{"50 bank@3 alice@1"}) {
+		t.Fatalf("the first round of a close has swaps=%q, expected only the move to ledger 3", actual)
+	}
 	expected := []string{"10 bank@2 alice@1", "50 bank@3 alice@1"}
-	if actual := describeSwaps(moves.PlanMoves(book)); !slices.Equal(actual, expected) {
+	if actual := describeSwaps(moves.PlanDayMoves(book)); !slices.Equal(actual, expected) {
 		t.Fatalf("swaps=%q, expected %q", actual, expected)
+	}
+}
+
+func TestLateRoundSkipsCashThatTurnsALargeCycle(t *testing.T) {
+	t.Parallel()
+	book := newBook(2, 1000)
+	addNeed(book, "alice", 1, 2, 10)
+	addNeed(book, "bob", 1, 2, 5)
+	book[2].Positions[0].Payable = 1_000_000
+	for completedRoundCount, expected := range map[int][]string{19: {"10 bank@2 alice@1", "5 bank@2 bob@1"}, 20: {"5 bank@2 bob@1"}} {
+		if actual := describeSwaps(moves.PlanCloseMoves(book, completedRoundCount)); !slices.Equal(actual, expected) {
+			t.Errorf("completedRoundCount=%d gives swaps=%q, expected %q", completedRoundCount, actual, expected)
+		}
 	}
 }
 
@@ -85,7 +101,7 @@ func TestPlanIsFundedAndNeeded(t *testing.T) {
 				limits[account{name, ledger}], needs[account{name, ledger}] = position.Funds-position.Payable, position.Payable-position.Funds
 			}
 		}
-		for _, submission := range moves.PlanMoves(book) {
+		for _, submission := range moves.PlanDayMoves(book) {
 			payers, ledgers := map[string]bool{}, map[uint32]bool{}
 			for index, leg := range submission.Legs {
 				next, payer, payee := submission.Legs[(index+1)%len(submission.Legs)], account{leg.Payer, leg.Ledger}, account{leg.Payee, leg.Ledger}

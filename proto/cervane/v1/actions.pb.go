@@ -65,6 +65,8 @@ const (
 	ActionKind_ACTION_KIND_REJECT                 ActionKind = 29
 	ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD ActionKind = 30
 	ActionKind_ACTION_KIND_CONFIRM                ActionKind = 40
+	// Posts or cancels a trade in the name of a party. The amount is that of the side on this ledger.
+	ActionKind_ACTION_KIND_TRADE ActionKind = 50
 )
 
 // Enum value maps for ActionKind.
@@ -102,6 +104,7 @@ var (
 		29: "ACTION_KIND_REJECT",
 		30: "ACTION_KIND_SET_APPROVAL_THRESHOLD",
 		40: "ACTION_KIND_CONFIRM",
+		50: "ACTION_KIND_TRADE",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":            0,
@@ -136,6 +139,7 @@ var (
 		"ACTION_KIND_REJECT":                 29,
 		"ACTION_KIND_SET_APPROVAL_THRESHOLD": 30,
 		"ACTION_KIND_CONFIRM":                40,
+		"ACTION_KIND_TRADE":                  50,
 	}
 )
 
@@ -641,7 +645,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xee\x06\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\x85\a\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -676,7 +680,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x13ACTION_KIND_APPROVE\x10\x1c\x12\x16\n" +
 	"\x12ACTION_KIND_REJECT\x10\x1d\x12&\n" +
 	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1e\x12\x17\n" +
-	"\x13ACTION_KIND_CONFIRM\x10(B\x9e\x01\n" +
+	"\x13ACTION_KIND_CONFIRM\x10(\x12\x15\n" +
+	"\x11ACTION_KIND_TRADE\x102B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

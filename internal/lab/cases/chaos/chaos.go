@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/lab/tradeload"
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
@@ -53,9 +54,9 @@ var (
 	}
 )
 
-// BuildCase returns the case that replays NewDay. It announces the schedule on progress.
+// BuildCase returns the case that replays NewDay, with tradeRate trades a second. It announces the schedule on progress.
 func BuildCase(
-	parameters workload.Parameters, meanGap time.Duration, options replay.Options, progress io.Writer,
+	parameters workload.Parameters, meanGap time.Duration, tradeRate float64, options replay.Options, progress io.Writer,
 ) cases.Case {
 	return cases.Case{Overrides: ShortTimeouts, Execute: func(ctx context.Context, runner *cases.Runner) error {
 		day, err := NewDay(parameters, runner.Settings, meanGap)
@@ -63,6 +64,10 @@ func BuildCase(
 			return err
 		}
 		fmt.Fprintf(progress, "Seed %d: %d faults in %s\n\n", parameters.Seed, len(day.Faults), parameters.Duration)
+		if tradeRate != 0 {
+			return runner.ReplayWithTrades(ctx, "", day, options,
+				tradeload.Parameters{Seed: parameters.Seed, Rate: tradeRate, Duration: parameters.Duration, IsAdverse: true})
+		}
 		_, err = runner.Replay(ctx, "", day, options)
 		return err
 	}}

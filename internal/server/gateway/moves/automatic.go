@@ -30,8 +30,8 @@ const (
 	// maxBatchSwaps of maxSwapsInFlight are submitted together. The latter leaves a shard room for found cycles.
 	maxBatchSwaps, maxSwapsInFlight = 1000, 20_000
 
-	// maxCloseRounds ends a close in which a little cash turns a large cycle of debts. journal/decisions/moves.md has the need.
-	maxCloseRounds = 150
+	// maxCloseRounds bounds a close. A day of 3 million debts takes about 40; see journal/decisions/moves.md.
+	maxCloseRounds = 100
 	// maxCloseStall is how long a close repeats moves of which none settles, as while a shard is down.
 	maxCloseStall = time.Minute
 	// maxCloseWait is how long a close without a move to make waits for the funds of open legs.
@@ -92,7 +92,7 @@ func (m *dayMover) runRound(ctx context.Context) (readDuration time.Duration) {
 		startedAt := time.Now()
 		book, errs := readBook(ctx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{ListsPositions: true} })
 		readDuration = time.Since(startedAt)
-		swaps := moves.PlanMoves(book)
+		swaps := moves.PlanDayMoves(book)
 		if m.idleChangesMS = nil; len(swaps) == 0 && apierror.GetFirst(errs...) == nil {
 			m.idleChangesMS = changesMS
 		}
@@ -119,7 +119,7 @@ func selectLedgers(ledgers []*groupclient.Ledger, summary moves.Book, closeDate 
 }
 
 // settleSwaps gives the swaps their IDs, and returns once each has an outcome or ctx has ended.
-func (s *Service) settleSwaps(ctx context.Context, cause string, swaps []*pb.CycleSubmission) int64 {
+func (s *Service) settleSwaps(ctx context.Context, cause string, swaps []*pb.CycleSubmission) int {
 	var settledCount atomic.Int64
 	prefix, inFlight := swap.MovePrefix+rand.Text()+"-", semaphore.NewWeighted(maxSwapsInFlight)
 	for index, submission := range swaps {
@@ -138,7 +138,7 @@ func (s *Service) settleSwaps(ctx context.Context, cause string, swaps []*pb.Cyc
 		})
 	}
 	_ = inFlight.Acquire(ctx, maxSwapsInFlight)
-	return settledCount.Load()
+	return int(settledCount.Load())
 }
 
 // MoveFundsForClose is a closing.Mover.
@@ -174,7 +174,7 @@ func (s *Service) MoveFundsForClose(
 func (s *Service) runCloseRounds(
 	ctx context.Context, date uint32, ledgers []*groupclient.Ledger, summary moves.Book, payDebts func([]uint32) *pb.Error,
 ) *pb.Error {
-	var roundCount, swapCount int64
+	var roundCount, swapCount int
 	for startedAt, progressAt := time.Now(), time.Now(); ; {
 		book, errs := readBook(ctx, ledgers, func(ledger uint32) *pb.LiquidityQuery {
 			return &pb.LiquidityQuery{ListsPositions: true, CloseDate: date, MaxSequence: max(summary[ledger].LastSequence, 1)}
@@ -185,7 +185,7 @@ func (s *Service) runCloseRounds(
 		maps.DeleteFunc(book, func(_ uint32, source *pb.LiquidityResult) bool {
 			return !source.AcceptsLegs || source.CloseDate != date
 		})
-		swaps, maxIdle := moves.PlanMoves(book), time.Duration(0)
+		swaps, maxIdle := moves.PlanCloseMoves(book, roundCount), time.Duration(0)
 		if len(swaps) > 0 {
 			maxIdle = maxCloseStall
 		} else if moves.MayChange(book) {
