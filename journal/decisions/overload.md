@@ -96,12 +96,37 @@ Two first versions failed. One measured from the confirmation and rounded to its
 the p50 rose to 3.5 s. The other learned a high usual delay gradually, and in a model with distant sites it stayed at 27% of the offered rate. A delay is now adopted at once
 if it persists at the guaranteed 10,000 postings/s. Such a cluster is held at that rate for some seconds, once.
 
-The limit is not fair among members: it refuses whichever batch comes next. A finder that does not answer limits nothing, so its loss refuses no posting.
+Among large batches the limit is not fair: it refuses whichever comes next. A finder that does not answer limits nothing, so its loss refuses no posting.
 
 On 4 cores of a busy machine, `bench posting-overload --rate 40000 --duration 24s --set ledger_count=2` refused 215,678 of 1.44 million postings. The worst p99 of one second was 2.5 s,
 memory peaked at 4.4 GiB, and the audit passed (one run).
 
-**On 32 cores the target is missed.** With 560,000 and 600,000 postings/s scheduled, the ledgers accepted 200,000 to 310,000. The gateway's delay stayed within 1.8 s, at most 171,000 cycles
-were in flight, and memory was 22 GiB. But the latency from the schedule rose by 0.5 s in each second, to 12 and 14 s. That slope means that only about half of the
-postings had been sent or read, so they waited before the limiter: in the load generator, the SDK or the gateway's streams. The runs did not record which.
-I had attributed the same slope in earlier runs to the finder, because its goroutine was 95% busy.
+### The backlog before the limiter
+
+On 32 cores, with 560,000 and 600,000 postings/s scheduled, the ledgers accepted 200,000 to 310,000, and the latency from the schedule rose by 0.5 s in each second.
+I had attributed that slope to the finder, because its goroutine was 95% busy. The report's `send_lateness_ms` had all of it: 28.7 s of a p99 of 29.3 s at 700,000/s. The
+load generator encoded and queued every row on the goroutine of its schedule, which reached 330,000 to 375,000 rows a second. With a goroutine for each ledger, it is at most 130 ms
+late at 760,000/s, and the gateway refuses the excess.
+
+### A limit that oscillated
+
+Offered twice its capacity, the cluster then had a worst second of 4.1 to 4.5 s, and later ones alternated between 2.5 and 3.7 s (two runs, with one and three gateways). The model of the
+limiter's test had no dead time. With 280 ms for a confirmation and 150 ms of netting window it showed the same cycle, of 7 s, and lost 5% of the throughput.
+
+The measured delay is that of postings that were admitted one delay ago. So the limit stayed low until the queue was empty, was lifted, and admitted twice the capacity for over a second.
+
+| Option | Verdict |
+|---|---|
+| Divide the cycles in flight by the rate at which they end | It leads the measured delay, but a burst that the cluster can carry looks the same for half a second. Not built. |
+| Limit the growth of the admitted rate | It would refuse a cold start and every burst. Not built. |
+| Once the delay is high, steer the time that the admitted, unfinished postings need at the recent peak throughput | Chosen. The gateway knows its own admissions at once. The peak keeps a failover's stall from looking like a loss of capacity. |
+| Keep the limit until nothing has been refused for a second | Chosen with it. |
+| Count a fast ledger's confirmation as if that ledger were slow | Chosen. Ledger 14's 250 ms had hidden the first 230 ms of ledger 1's backlog. |
+
+In the model, the longest latency after the first peak fell from 2.4 s to 1.4 s, with the whole throughput. The first peak only fell from 2.45 to 2.25 s, because nothing
+is known about the capacity before it. Three gateways with shares of 1/2, 1/4 and 1/4 behave like one.
+
+### Imports
+
+An import of 1.2 million rows into a cluster on four busy cores had 540,000 refusals in its first 50 s, and ended without an error after 83 s. The delay stayed between 0.8 and 3.4 s. But the import kept the limit
+exhausted, so a member's single posting was refused as often as a batch. A batch of up to eight postings may now run 500 ms ahead of the limit instead of 50 ms.

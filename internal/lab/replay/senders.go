@@ -16,7 +16,7 @@ const (
 )
 
 // senderGroup has one goroutine for each ledger, which encodes and sends that ledger's due rows in order. A single
-// goroutine sends only about 350,000 rows a second. See journal/decisions/load-generator.md.
+// goroutine sends only about 350,000 rows a second. See journal/decisions/overload.md.
 type senderGroup struct {
 	// ctx ends when a sender fails.
 	ctx     context.Context
