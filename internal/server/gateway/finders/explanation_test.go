@@ -56,11 +56,39 @@ func waitForAdvice(t *testing.T, c *client.Client, participant string, expected 
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
 		actual, err := c.GetFundingAdvice(t.Context(), &pb.GetFundingAdviceRequest{Participant: participant})
-		if err != nil || !proto.Equal(actual, &pb.FundingAdvice{Options: expected, AgeMs: actual.AgeMs}) {
+		if err != nil || !proto.Equal(actual, &pb.FundingAdvice{Options: expected, AgeMs: actual.AgeMs, DueDeposits: actual.DueDeposits}) {
 			return fmt.Errorf("GetFundingAdvice returned {%v}, %w, expected %v", actual, err, expected)
 		}
 		return nil
 	})
+}
+
+func TestDueDepositsPayEverythingDue(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1")
+	ctx, alice := apitest.NewTestContext(t), f.NewParticipantClient("alice")
+	later := apitest.NewPost(1, "alice", "later", "bob", 1000)
+	later.GetPost().ValueDate = "2099-01-01"
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "a", 30), apitest.NewDeposit(3, "alice", "a", 30), later,
+		apitest.NewPost(1, "alice", "x", "bob", 100), apitest.NewPost(2, "alice", "x", "bob", 200), apitest.NewPost(3, "alice", "x", "bob", 30),
+		apitest.NewPost(2, "alice", "held", "bob", 1000),
+		&pb.Write{Kind: &pb.Write_Hold{Hold: &pb.HoldObligationRequest{Ledger: 2, Debtor: "alice", Id: "held", Party: "bob", RequestId: "r"}}})
+	require.NoError(t, apitest.GetError(alice.UpdateAccountSettings(ctx, &pb.UpdateAccountSettingsRequest{
+		Ledger: 2, RequestId: "r", Settings: &pb.AccountSettings{IntradayPayments: new(true), CashReserve: new(int64(5))},
+	})))
+	expected := &pb.FundingAdvice{DueDeposits: []*pb.DueDeposit{{Ledger: 1, Due: 100, Deposit: 70}, {Ledger: 2, Due: 200, Deposit: 205}}}
+	clustertest.WaitUntil(t, func() error {
+		actual, err := alice.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{})
+		if !proto.Equal(&pb.FundingAdvice{DueDeposits: actual.GetDueDeposits()}, expected) {
+			return fmt.Errorf("GetFundingAdvice returned {%v}, %w, expected {%v}", actual, err, expected)
+		}
+		return nil
+	})
+	f.ApplyWrites(t, apitest.NewDeposit(2, "alice", "advised", 205))
+	debt, err := alice.GetObligation(ctx, &pb.GetObligationRequest{Ledger: 2, Id: "x"})
+	if debt.GetSettled() != 200 {
+		t.Errorf("debt={%v} and err=%v after the advised deposit, expected settled=200", debt, err)
+	}
 }
 
 func waitForExplanation(t *testing.T, c *client.Client, request *pb.GetObligationRequest, expected string) {

@@ -27,16 +27,24 @@ func TestEveryKindOfWriteSpendsIDQuota(t *testing.T) {
 	t.Parallel()
 	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, fmt.Sprint("participant_id_limit=", testIDLimit))...)
 	// Each write is given the ledger, and those of these fields that it has. Most are then rejected by the ledger.
-	fields := map[protoreflect.Name]any{"ledger": uint32(1), "amount": int64(1), "creditor": "bob", "payee": "bob"}
+	fields := map[protoreflect.Name]any{
+		"ledger": uint32(1), "amount": int64(1), "creditor": "bob", "payee": "bob", "beneficiary": "bank", "counterparty": "bob",
+		"pay_ledger": uint32(1), "pay_amount": int64(1), "receive_ledger": uint32(2), "receive_amount": int64(1),
+		"settings": (&pb.AccountSettings{CashReserve: new(int64(1))}).ProtoReflect(),
+		"key":      (&pb.TradeKey{Id: "trade", Counterparty: "bob", Ledger: 1}).ProtoReflect(),
+	}
 	expectedCounts := map[protoreflect.Name]int{
 		"post": 10 * testIDLimit, "pay": 10 * testIDLimit, "cancel": 10 * testIDLimit,
 		"hold": testIDLimit, "amend": testIDLimit, "transfer": testIDLimit, "withdraw": testIDLimit,
+		"confirm": 10 * testIDLimit, "post_trade": 10 * testIDLimit, "cancel_trade": 10 * testIDLimit,
+		"settings": testIDLimit, "request_withdrawal": testIDLimit,
 	}
 	f.ApplyWrites(t, apitest.NewDeposit(1, "bob", "open", 1))
 	kinds := (&pb.Write{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for index := range kinds.Len() {
 		kind := kinds.Get(index)
-		if kind.Name() == "deposit" { // It needs an operator.
+		switch kind.Name() {
+		case "deposit", "decide_withdrawal", "decide_approval", "set_approval_threshold": // They need an operator.
 			continue
 		}
 		t.Run(string(kind.Name()), func(t *testing.T) {
@@ -49,6 +57,9 @@ func TestEveryKindOfWriteSpendsIDQuota(t *testing.T) {
 					if field := request.Descriptor().Fields().ByName(name); field != nil {
 						request.Set(field, protoreflect.ValueOf(value))
 					}
+				}
+				if confirmation := write.GetConfirm(); confirmation != nil {
+					confirmation.Debtor, confirmation.Creditor = "bob", ""
 				}
 				err := getWriteError(t, member, write)
 				if isLimited := err.GetCode() == rateLimitedCode; isLimited != (count == expectedCounts[kind.Name()]) {

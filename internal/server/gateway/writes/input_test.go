@@ -83,7 +83,7 @@ func testMalformedWrites(t *testing.T, f *apitest.Fixture) {
 		{apitest.NewDeposit(1, "alice", "new", -1), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=-1"},
 		{newTransfer("$issuer", "alice"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "reserved"},
 		{newTransfer("alice", "alice"), pb.ErrorCode_ERROR_CODE_SELF_DEBT, `"alice"`},
-		{&pb.Write{}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "expected one of"},
+		{&pb.Write{}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "has no kind"},
 	}
 	for index, testCase := range testCases {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {

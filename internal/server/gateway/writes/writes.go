@@ -274,7 +274,7 @@ func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.Wr
 func classifyID(write *routedCommand) quota.IDClass {
 	switch write.command.GetKind().(type) {
 	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation,
-		*pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade:
+		*pb.LedgerCommand_ConfirmObligation, *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade:
 		return quota.IDClassDebt
 	}
 	return quota.IDClassRequest
