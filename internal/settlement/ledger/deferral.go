@@ -76,23 +76,19 @@ func (l *Ledger) exchangeDeferredDebts(previousTimeMS int64) {
 	l.removeClosedObligations()
 }
 
-// deferObligations moves up to maxCount obligations that are not due to disk, or marks them as due. Each change that
-// has made one ineligible was followed by a recheck of its debtor's queue, so no queued leg refers to it.
+// deferObligations takes up to maxCount obligations in memory that have debts.FlagNotDue, the earliest first, and marks
+// each as due or moves it to disk. Each change that has made one ineligible was followed by a recheck of its debtor's
+// queue, so no queued leg refers to it.
 func (l *Ledger) deferObligations(maxCount int) {
-	const countPerCleanup = 256
-	l.getAllDebts().VisitNotDue(l.timeMS, func(source debts.Ref, dueAtMS int64) bool {
-		if dueAtMS <= l.timeMS {
-			l.markObligationDue(source)
-		} else {
-			l.deferred.AddObligation(source)
-			source.Evict()
+	for ; maxCount > 0; maxCount-- {
+		due, isFound := l.getAllDebts().TakeDueObligation(l.timeMS)
+		if !isFound {
+			l.debts.EvictNotDue(maxCount, l.deferred.AddObligation)
+			l.deferred.FinishAdding()
+			return
 		}
-		if maxCount--; maxCount%countPerCleanup == 0 {
-			l.removeClosedObligations()
-		}
-		return maxCount > 0
-	})
-	l.deferred.WriteRows()
+		l.markObligationDue(due)
+	}
 }
 
 // releaseObligations makes up to maxCount deferred obligations that are due nettable, the earliest and oldest first.
@@ -100,12 +96,12 @@ func (l *Ledger) releaseObligations(maxCount int) {
 	if maxCount == 0 || !l.HasReleaseBacklog() {
 		return
 	}
-	released, err := l.deferred.TakeDue(l.timeMS, min(maxCount, maxReleasedCount-l.debts.GetOpenCount()))
-	requireReadable(err)
-	l.debts.ReleaseObligations(released, &l.accounts, func(change *journal.ObligationChange) {
-		l.scheduleRecheck(int32(change.Debtor))
-		l.records.writer.AddObligation(change)
-	})
+	requireReadable(l.deferred.TakeDue(l.timeMS, min(maxCount, maxReleasedCount-l.debts.GetOpenCount()), func(released []debts.Stored) {
+		l.debts.ReleaseObligations(released, &l.accounts, func(change *journal.ObligationChange) {
+			l.scheduleRecheck(int32(change.Debtor))
+			l.records.writer.AddObligation(change)
+		})
+	}))
 	l.markMissedDeadlines()
 }
 

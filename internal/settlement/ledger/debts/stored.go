@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -13,11 +14,11 @@ import (
 	"github.com/cervane/cervane/internal/settlement/ledger/timers"
 )
 
-// An open obligation leaves the table through Ref.Evict, and returns through ReloadObligation or ReleaseObligations.
+// An open obligation leaves the table through EvictNotDue, and returns through ReloadObligation or ReleaseObligations.
 // Package deferred holds it meanwhile.
 
-// minParallelReleaseCount obligations take about a millisecond to release, which pays for the goroutines.
-const minParallelReleaseCount = 1024
+// minParallelCount obligations take about a millisecond to evict or release, which pays for the goroutines.
+const minParallelCount = 1024
 
 // AppendStored appends the encoding that DecodeStored reads, which lacks the sequence.
 func (r Ref) AppendStored(buffer []byte) []byte {
@@ -44,40 +45,85 @@ func (s *Stored) BuildText() []byte {
 	return append(append(text, s.id...), s.attributes...)
 }
 
-// VisitNotDue visits the obligations that have FlagNotDue by due time and sequence, until visit returns false. It skips
-// those that have a pending part and are not due at timeMS. visit must evict the obligation or clear the flag. No
-// partition may have a task.
-func (t *Table) VisitNotDue(timeMS int64, visit func(source Ref, dueAtMS int64) bool) {
-	var skipped []Ref
-	for hasBudget := true; hasBudget; {
+// runPartitions calls run for the number of each partition, concurrently if they share many obligations.
+func runPartitions(obligationCount int, run func(number int)) {
+	var running sync.WaitGroup
+	for number := range PartitionCount {
+		if obligationCount < minParallelCount {
+			run(number)
+		} else {
+			running.Go(func() { run(number) })
+		}
+	}
+	running.Wait()
+}
+
+// EvictNotDue removes the first maxCount obligations, by due time and sequence, that have FlagNotDue and no pending part.
+// It does not close them, and passes each to store first, in no fixed order and on a goroutine of its partition. No
+// partition may have a task, and no queued leg may refer to one of them.
+func (t *Table) EvictNotDue(maxCount int, store func(partition int, source Ref)) {
+	timerCount := 0
+	for number := range t.partitions {
+		timerCount += len(t.partitions[number].obligations.dueTimers)
+	}
+	if timerCount == 0 {
+		return
+	}
+	selected := t.takeEvictedTimers(timerCount, maxCount)
+	runPartitions(min(timerCount, maxCount), func(number int) { t.partitions[number].evictObligations(selected[number], number, store) })
+}
+
+// takeEvictedTimers removes the timers of the obligations for EvictNotDue, and others, from the heaps.
+func (t *Table) takeEvictedTimers(timerCount, maxCount int) (selected [PartitionCount][]timers.Timer) {
+	// This is the usual case, which needs no order. Outdated timers differ between replicas, but select only the path.
+	if timerCount <= maxCount {
+		for number := range t.partitions {
+			heap := &t.partitions[number].obligations.dueTimers
+			selected[number], *heap = *heap, nil
+		}
+		return selected
+	}
+	// The duplicate of a timer follows it at once.
+	for previous := (Ref{}); maxCount > 0; {
 		source, dueAtMS, isFound := t.takeEarliestTimer(math.MaxInt64)
 		if !isFound {
 			break
 		}
-		if dueAtMS > timeMS && source.GetRecord().pending > 0 {
-			skipped = append(skipped, source)
-		} else {
-			hasBudget = visit(source, dueAtMS)
+		record := source.GetRecord()
+		list := &selected[GetPartitionNumber(record.debtor)]
+		*list = append(*list, timers.Timer{AtMS: dueAtMS, Sequence: record.sequence, Index: source.index})
+		if record.pending == 0 && source != previous {
+			maxCount--
 		}
+		previous = source
 	}
-	for _, source := range skipped {
-		source.partition.obligations.scheduleDueTime(source.index)
-	}
-	for number := range t.partitions {
-		// A heap may have held millions of timers before machine.VersionDeferredDebts.
-		if heap := &t.partitions[number].obligations.dueTimers; len(*heap) == 0 && cap(*heap) > maxReusedKeyCount {
-			*heap = timers.Heap{}
-		}
-	}
+	return selected
 }
 
-// Evict removes an obligation that has FlagNotDue and no pending part, without closing it. No queued leg may refer to it.
-// RemoveClosedObligations frees its record.
-func (r Ref) Evict() {
-	d := r.partition
-	target := d.obligations.records.Modify(r.index)
-	pairIndex := d.pairs.findIndex(target.debtor, target.creditor)
-	d.detachObligation(r.index, pairIndex, 0, d.modifyPair(pairIndex))
+// evictObligations schedules the timers of the obligations that have a pending part again.
+func (d *Partition) evictObligations(selected []timers.Timer, number int, store func(partition int, source Ref)) {
+	t, callerPrefetcher := &d.obligations, d.prefetcher
+	d.prefetcher = &d.taskPrefetcher
+	for group := range slices.Chunk(selected, prefetchBatchSize) {
+		for _, timer := range group {
+			compact.PrefetchBounds(d.prefetcher, t.records.Get(timer.Index))
+		}
+		d.prefetcher.Flush()
+		for _, timer := range group {
+			switch {
+			case !t.isCurrent(timer):
+			case t.records.Get(timer.Index).pending > 0:
+				t.dueTimers.PushTimer(timer)
+			default:
+				store(number, Ref{d, timer.Index})
+				target := t.records.Modify(timer.Index)
+				pairIndex := d.pairs.findIndex(target.debtor, target.creditor)
+				d.detachObligation(timer.Index, pairIndex, 0, d.modifyPair(pairIndex))
+			}
+		}
+		d.RemoveClosedObligations()
+	}
+	d.prefetcher = callerPrefetcher
 }
 
 // ReloadObligation adds an evicted obligation as it was. Its partition may have no task.
@@ -104,30 +150,21 @@ func (t *Table) ReleaseObligations(released []Stored, accountTable *accounts.Tab
 	t.entryReloadCount += len(released)
 	buffers := releaseBufferPool.Get().(*releaseBuffers)
 	defer releaseBufferPool.Put(buffers)
-	var storing sync.WaitGroup
-	for number := range buffers {
-		storeShare := func() {
-			buffer := &buffers[number]
-			buffer.obligations = buffer.obligations[:0]
-			buffer.output.ClearRecords()
-			for index := range released {
-				if source := &released[index]; GetPartitionNumber(source.debtor) == number {
-					buffer.obligations = append(buffer.obligations, *source)
-					added := &buffer.obligations[len(buffer.obligations)-1]
-					added.flags, added.isReloaded = added.flags&^FlagNotDue, true
-				}
-			}
-			for chunk := range slices.Chunk(buffer.obligations, loadedChunkSize) {
-				t.partitions[number].storeLoaded(chunk, accountTable, &buffer.output)
+	runPartitions(len(released), func(number int) {
+		buffer := &buffers[number]
+		buffer.obligations = buffer.obligations[:0]
+		buffer.output.ClearRecords()
+		for index := range released {
+			if source := &released[index]; GetPartitionNumber(source.debtor) == number {
+				buffer.obligations = append(buffer.obligations, *source)
+				added := &buffer.obligations[len(buffer.obligations)-1]
+				added.flags, added.isReloaded = added.flags&^FlagNotDue, true
 			}
 		}
-		if len(released) < minParallelReleaseCount {
-			storeShare()
-		} else {
-			storing.Go(storeShare)
+		for chunk := range slices.Chunk(buffer.obligations, loadedChunkSize) {
+			t.partitions[number].storeLoaded(chunk, accountTable, &buffer.output)
 		}
-	}
-	storing.Wait()
+	})
 	var positions [PartitionCount]int
 	for index := range released {
 		number := GetPartitionNumber(released[index].debtor)

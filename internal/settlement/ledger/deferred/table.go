@@ -6,16 +6,16 @@
 package deferred
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 )
-
-// maxUnwrittenRowCount rows fit the second-level cache.
-const maxUnwrittenRowCount = 1024
 
 // position is that of an obligation in the order of release.
 type position struct {
@@ -41,13 +41,30 @@ type Table struct {
 
 // buffers is no part of the state.
 type buffers struct {
-	rows      machine.RowStore
-	unwritten []machine.Row
-	// values holds the values of unwritten, or the encodings of released.
-	values     []byte
-	released   []debts.Stored
+	rows machine.RowStore
+	// additions has nil for a partition without an unfinished call of AddObligation.
+	additions  [debts.PartitionCount]*addition
 	prefetcher compact.Prefetcher
 }
+
+// addition is what AddObligation has collected. values holds the values of rows.
+type addition struct {
+	rows   []machine.Row
+	values []byte
+	shares []share
+}
+
+// removal is what TakeDue has collected. obligations alias values.
+type removal struct {
+	obligations []debts.Stored
+	values      []byte
+	shares      []share
+}
+
+var (
+	additionPool = sync.Pool{New: func() any { return new(addition) }}
+	removalPool  = sync.Pool{New: func() any { return new(removal) }}
+)
 
 // AttachRows sets the store, which has the rows of the table's state.
 func (t *Table) AttachRows(rows machine.RowStore) { t.rows = rows }
@@ -72,98 +89,89 @@ func (t *Table) MayHaveDue(timeMS int64) bool { return t.count > 0 && t.next.due
 // GetReader returns a reader of the present state, for use until the table changes.
 func (t *Table) GetReader() Reader { return Reader{rows: t.rows, next: t.next} }
 
-// AddObligation stores source, whose due time is after that of every released obligation. WriteRows must follow before
-// the table is read.
-func (t *Table) AddObligation(source debts.Ref) {
-	record, attributes := source.GetRecord(), source.GetAttributes()
-	if t.count == 0 || attributes.DueAtMS <= t.next.dueAtMS {
-		t.next = position{dueAtMS: attributes.DueAtMS}
+// AddObligation stores source, whose due time is after that of every released obligation. Calls for different
+// partitions may run concurrently. FinishAdding must follow before any other method.
+func (t *Table) AddObligation(partition int, source debts.Ref) {
+	if t.additions[partition] == nil {
+		t.additions[partition] = additionPool.Get().(*addition)
 	}
-	t.changeTotals(record, 1)
+	target, record, attributes := t.additions[partition], source.GetRecord(), source.GetAttributes()
+	target.shares = append(target.shares, describeShare(record))
 	keys := listRowKeys(source.GetKey(), record, attributes.DueAtMS)
 	addRow := func(key machine.RowKey, values []byte) {
-		t.unwritten = append(t.unwritten, machine.Row{Key: key, ExpiryMS: attributes.DueAtMS, Value: values[len(t.values):]})
-		t.values = values
+		target.rows = append(target.rows, machine.Row{Key: key, ExpiryMS: attributes.DueAtMS, Value: values[len(target.values):]})
+		target.values = values
 	}
-	addRow(keys.record, source.AppendStored(t.values))
-	addRow(keys.id, binary.AppendUvarint(t.values, record.GetSequence()))
+	addRow(keys.record, source.AppendStored(target.values))
+	addRow(keys.id, binary.AppendUvarint(target.values, record.GetSequence()))
+	added := &target.shares[len(target.shares)-1]
 	entry := Entry{
-		IsHeld: isHeld(record), Unsettled: getUnsettled(record),
+		IsHeld: added.isHeld, Unsettled: added.unsettled,
 		idHint: computeHint(source.GetID()), counterpartyIDHint: computeHint(attributes.CounterpartyID),
 	}
-	addRow(keys.ledgerList, entry.appendCommonFields(t.values))
+	addRow(keys.ledgerList, entry.appendCommonFields(target.values))
 	for side, key := range keys.partyLists {
-		entry.Side, entry.Counterparty = side, getParties(record)[1-side]
-		addRow(key, entry.appendPartyFields(entry.appendCommonFields(t.values)))
-	}
-	if len(t.unwritten) >= maxUnwrittenRowCount {
-		t.WriteRows()
+		entry.Side, entry.Counterparty = side, added.parties[1-side]
+		addRow(key, entry.appendPartyFields(entry.appendCommonFields(target.values)))
 	}
 }
 
-// WriteRows completes the earlier calls of AddObligation.
-func (t *Table) WriteRows() {
-	if len(t.unwritten) > 0 {
-		t.rows.PutRows(t.unwritten)
+// FinishAdding completes the earlier calls of AddObligation. The result does not depend on their order.
+func (t *Table) FinishAdding() {
+	for partition, source := range t.additions {
+		if source == nil {
+			continue
+		}
+		earliestMS := slices.MinFunc(source.rows, func(left, right machine.Row) int { return cmp.Compare(left.ExpiryMS, right.ExpiryMS) }).ExpiryMS
+		if t.count == 0 || earliestMS <= t.next.dueAtMS {
+			t.next = position{dueAtMS: earliestMS}
+		}
+		t.changeTotals(source.shares, 1)
+		t.rows.PutRows(source.rows)
+		source.rows, source.values, source.shares = source.rows[:0], source.values[:0], source.shares[:0]
+		additionPool.Put(source)
+		t.additions[partition] = nil
 	}
-	t.unwritten, t.values = t.unwritten[:0], t.values[:0]
 }
 
 // RemoveObligation deletes a result of Reader.FindObligation with key.
 func (t *Table) RemoveObligation(key machine.IDKey, found *Obligation) {
-	t.changeTotals(&found.Obligation, -1)
+	t.changeTotals([]share{describeShare(&found.Obligation)}, -1)
 	keys := listRowKeys(key, &found.Obligation, found.DueAtMS)
+	var deletions []machine.Row
 	for _, deleted := range [...]machine.RowKey{keys.record, keys.id, keys.ledgerList, keys.partyLists[0], keys.partyLists[1]} {
-		t.unwritten = append(t.unwritten, machine.Row{Key: deleted, ExpiryMS: found.DueAtMS})
+		deletions = append(deletions, machine.Row{Key: deleted, ExpiryMS: found.DueAtMS})
 	}
-	t.WriteRows()
+	t.rows.PutRows(deletions)
 }
 
-// TakeDue removes and returns up to maxCount obligations that are due at timeMS, in the order of release. They are valid
-// until the table changes. An error of the store stops the replica by itself, so err is only one of decoding.
-func (t *Table) TakeDue(timeMS int64, maxCount int) (released []debts.Stored, err error) {
-	first := buildRecordKey(t.next)
-	t.released, t.next = t.released[:0], position{dueAtMS: timeMS + 1}
-	_ = t.rows.ScanRows(first, buildRecordKey(position{dueAtMS: maxDueAtMS, sequence: math.MaxUint64}), func(row *machine.Row) bool {
+// TakeDue removes up to maxCount obligations that are due at timeMS, and passes them to release, in the order of release.
+// They are valid during that call. An error of the store stops the replica by itself, so err is only one of decoding.
+func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)) (err error) {
+	taken := removalPool.Get().(*removal)
+	defer removalPool.Put(taken)
+	taken.obligations, taken.values, taken.shares = taken.obligations[:0], taken.values[:0], taken.shares[:0]
+	first, last := buildRecordKey(t.next), buildRecordKey(position{dueAtMS: maxDueAtMS, sequence: math.MaxUint64})
+	t.next = position{dueAtMS: timeMS + 1}
+	_ = t.rows.ScanRows(first, last, func(row *machine.Row) bool {
 		switch {
 		case row.ExpiryMS > timeMS:
 			t.next = position{dueAtMS: row.ExpiryMS}
 			return false
-		case len(t.released) == maxCount:
+		case len(taken.obligations) == maxCount:
 			t.next = position{dueAtMS: row.ExpiryMS, sequence: row.Key.Low}
 			return false
 		}
-		t.values = append(t.values, row.Value...)
-		*compact.ExtendList(&t.released), err = debts.DecodeStored(t.values[len(t.values)-len(row.Value):], row.Key.Low)
+		taken.values = append(taken.values, row.Value...)
+		added := compact.ExtendList(&taken.obligations)
+		*added, err = debts.DecodeStored(taken.values[len(taken.values)-len(row.Value):], row.Key.Low)
+		taken.shares = append(taken.shares, describeShare(&added.Obligation))
 		return err == nil
 	})
-	t.values = t.values[:0]
-	t.rows.ExpireRows(min(t.next.dueAtMS, timeMS+1))
-	t.subtractReleased()
-	return t.released, err
-}
-
-func (t *Table) subtractReleased() {
-	const groupSize = 16
-	for index := range t.released {
-		if index%groupSize == 0 {
-			for ahead := index + groupSize; ahead < min(index+2*groupSize, len(t.released)); ahead++ {
-				for side, number := range getParties(&t.released[ahead].Obligation) {
-					compact.PrefetchBounds(&t.prefetcher, &t.totals.Get(number)[side])
-				}
-			}
-			t.prefetcher.Flush()
-		}
-		t.changeTotals(&t.released[index].Obligation, -1)
+	if err == nil {
+		t.rows.ExpireRows(min(t.next.dueAtMS, timeMS+1))
+		t.changeTotals(taken.shares, -1)
+		release(taken.obligations)
 	}
+	return err
 }
-
-func getParties(source *debts.Obligation) [debts.SideCount]int32 {
-	return [debts.SideCount]int32{source.GetDebtor(), source.GetCreditor()}
-}
-
-func isHeld(source *debts.Obligation) bool {
-	return source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor)
-}
-
-func getUnsettled(source *debts.Obligation) int64 { return source.GetAmount() - source.GetSettled() }

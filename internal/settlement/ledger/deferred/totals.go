@@ -3,7 +3,9 @@ package deferred
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
@@ -62,13 +64,40 @@ func (t *Table) modifyTotals(number int32) *Totals {
 	return t.totals.Modify(number)
 }
 
-// changeTotals adds source with sign 1, and subtracts it with -1.
-func (t *Table) changeTotals(source *debts.Obligation, sign int64) {
-	t.count += int(sign)
-	for side, number := range getParties(source) {
-		t.modifyTotals(number)[side].addObligation(getUnsettled(source), isHeld(source), sign)
+// share is what one obligation adds to the totals.
+type share struct {
+	// parties is indexed by side.
+	parties   [debts.SideCount]int32
+	unsettled int64
+	isHeld    bool
+}
+
+func describeShare(source *debts.Obligation) share {
+	return share{
+		parties: [...]int32{source.GetDebtor(), source.GetCreditor()}, unsettled: source.GetAmount() - source.GetSettled(),
+		isHeld: source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor),
 	}
-	t.maxDebtCount = min(max(t.maxDebtCount, t.GetDebtCount(source.GetDebtor())), t.count)
+}
+
+// changeTotals adds shares with sign 1, and subtracts them with -1.
+func (t *Table) changeTotals(shares []share, sign int64) {
+	const prefetchCount = 16
+	for group := range slices.Chunk(shares, prefetchCount) {
+		for _, source := range group {
+			for side, number := range source.parties {
+				compact.PrefetchBounds(&t.prefetcher, &t.GetTotals(number)[side])
+			}
+		}
+		t.prefetcher.Flush()
+		for _, source := range group {
+			for side, number := range source.parties {
+				t.modifyTotals(number)[side].addObligation(source.unsettled, source.isHeld, sign)
+			}
+			t.maxDebtCount = max(t.maxDebtCount, t.GetDebtCount(source.parties[debts.SideDebtor]))
+		}
+	}
+	t.count += int(sign) * len(shares)
+	t.maxDebtCount = min(t.maxDebtCount, t.count)
 }
 
 // CaptureState copies no record. The caller must call encode, on any goroutine. It returns the argument of LoadState, or
