@@ -122,10 +122,10 @@ func (r *Runner) Replay(
 	return report, err
 }
 
-// WithFaultyCluster calls use with a fresh cluster that accepts faults, for a case that is no replay.
+// WithFaultyCluster calls use with a fresh cluster that accepts faults and serves profiles, for a case that is no replay.
 func (r *Runner) WithFaultyCluster(ctx context.Context, use func(*cluster.Local) error) error {
 	options := r.options.Cluster
-	options.EnableFaults = true
+	options.EnableFaults, options.EnablePprof = true, true
 	return replay.WithLocalCluster(ctx, options, use)
 }
 

@@ -68,7 +68,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 				return errors.New("--runners needs --cluster")
 			}
 			result, err := benchCase.BuildCase().Run(command.Context(), options)
-			if len(result.Runs) == 0 {
+			if len(result.Runs)+len(result.Figures) == 0 {
 				return err
 			}
 			output := benchOutput{
@@ -92,6 +92,12 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	flags.Float64Var(&load.TreasuryReadsPerSecond, "treasury-reads", 0,
 		"positions, searches by counterparty and funding advice per second, of each kind")
 	flags.DurationVar(&load.CloseAt, "close-at", 0, "close a business day this long after the start of the traffic")
+	if load.InvoiceCount > 0 {
+		flags.IntVar(&load.InvoiceCount, "invoices", load.InvoiceCount, "number of forward-dated debts, for each day if the case has --days")
+	}
+	if load.DayCount > 0 {
+		flags.IntVar(&load.DayCount, "days", load.DayCount, "number of business days")
+	}
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
 	addLocalClusterFlags(command, &options.Cluster)
 	if !benchCase.NeedsOwnClusters {

@@ -50,6 +50,11 @@ func (s *State) GetWatcherLag() time.Duration {
 	return convertMilliseconds(s.current.Load().WatcherLagMs)
 }
 
+// GetTimeShift returns what to add to the time of the node's group.
+func (s *State) GetTimeShift() time.Duration {
+	return convertMilliseconds(s.current.Load().TimeShiftMs)
+}
+
 // GetClockOffset returns the skew to add to the node's wall clock.
 func (s *State) GetClockOffset() time.Duration {
 	return convertMilliseconds(s.current.Load().ClockSkewMs)

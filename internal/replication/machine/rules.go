@@ -235,6 +235,7 @@ const (
 	// VersionApprovals: an operator's write above a ledger's threshold awaits a second operator.
 	VersionApprovals = 7
 )
+
 // VersionCashLegs: a leg may have a purpose in place of obligations, a ledger keeps trades, and a shard takes a trade's
 // legs in two currencies.
 const VersionCashLegs = 7

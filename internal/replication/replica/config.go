@@ -91,6 +91,8 @@ type Hooks struct {
 type Faults struct {
 	// GetClockOffset is added to this process's wall clock.
 	GetClockOffset func() time.Duration
+	// GetTimeShift is core.Config.GetTimeShift.
+	GetTimeShift func() time.Duration
 	// GetCopyCount is called for each outgoing message: 0 loses it, 1 sends it
 	// and 2 duplicates it.
 	GetCopyCount func() int

@@ -198,8 +198,9 @@ func (n *Node) openStorage() (err error) {
 
 func (c *Config) buildCoreConfig() core.Config {
 	return core.Config{
-		MemberID:    c.MemberID,
-		MemberCount: len(c.Members),
+		GetTimeShift: c.Faults.GetTimeShift,
+		MemberID:     c.MemberID,
+		MemberCount:  len(c.Members),
 		// Machines that host the same member of every group then share the leaders.
 		CampaignOffset:  uint64(crc32.ChecksumIEEE([]byte(c.Group))),
 		CommitDelay:     c.CommitDelay,

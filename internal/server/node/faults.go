@@ -33,6 +33,7 @@ type Faults interface {
 	// DrawCopyCount returns how many copies of a message to send.
 	DrawCopyCount() int
 	GetClockOffset() time.Duration
+	GetTimeShift() time.Duration
 	GetWatcherLag() time.Duration
 }
 
@@ -65,7 +66,8 @@ func (e *Environment) getReplicaFaults() replica.Faults {
 	if !e.options.EnableFaults {
 		return replica.Faults{}
 	}
-	return replica.Faults{GetClockOffset: e.options.Faults.GetClockOffset, GetCopyCount: e.options.Faults.DrawCopyCount}
+	faults := e.options.Faults
+	return replica.Faults{GetClockOffset: faults.GetClockOffset, GetTimeShift: faults.GetTimeShift, GetCopyCount: faults.DrawCopyCount}
 }
 
 type faultServer struct {

@@ -672,8 +672,10 @@ type FaultState struct {
 	LossPercent      uint32                 `protobuf:"varint,2,opt,name=loss_percent,json=lossPercent" json:"loss_percent,omitempty"`
 	DuplicatePercent uint32                 `protobuf:"varint,3,opt,name=duplicate_percent,json=duplicatePercent" json:"duplicate_percent,omitempty"`
 	ClockSkewMs      int64                  `protobuf:"varint,4,opt,name=clock_skew_ms,json=clockSkewMs" json:"clock_skew_ms,omitempty"`
-	WatcherLagMs     int64                  `protobuf:"varint,5,opt,name=watcher_lag_ms,json=watcherLagMs" json:"watcher_lag_ms,omitempty"`
-	DiskFull         bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull" json:"disk_full,omitempty"`
+	// Added to a group's time at once, whereas it follows a clock_skew_ms above 30 s only slowly.
+	TimeShiftMs  int64 `protobuf:"varint,20,opt,name=time_shift_ms,json=timeShiftMs" json:"time_shift_ms,omitempty"`
+	WatcherLagMs int64 `protobuf:"varint,5,opt,name=watcher_lag_ms,json=watcherLagMs" json:"watcher_lag_ms,omitempty"`
+	DiskFull     bool  `protobuf:"varint,6,opt,name=disk_full,json=diskFull" json:"disk_full,omitempty"`
 	// Added to each sync.
 	DiskDelayMs int64 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs" json:"disk_delay_ms,omitempty"`
 	// A node ignores a state whose sequence is below that of its current one.
@@ -736,6 +738,13 @@ func (x *FaultState) GetDuplicatePercent() uint32 {
 func (x *FaultState) GetClockSkewMs() int64 {
 	if x != nil {
 		return x.ClockSkewMs
+	}
+	return 0
+}
+
+func (x *FaultState) GetTimeShiftMs() int64 {
+	if x != nil {
+		return x.TimeShiftMs
 	}
 	return 0
 }
@@ -1136,14 +1145,15 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"step_count\x18\x03 \x01(\x03R\tstepCount\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12!\n" +
-	"\fqueue_length\x18\x05 \x01(\x03R\vqueueLength\"\xbb\x02\n" +
+	"\fqueue_length\x18\x05 \x01(\x03R\vqueueLength\"\xdf\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
 	"linkBlocks\x12!\n" +
 	"\floss_percent\x18\x02 \x01(\rR\vlossPercent\x12+\n" +
 	"\x11duplicate_percent\x18\x03 \x01(\rR\x10duplicatePercent\x12\"\n" +
-	"\rclock_skew_ms\x18\x04 \x01(\x03R\vclockSkewMs\x12$\n" +
+	"\rclock_skew_ms\x18\x04 \x01(\x03R\vclockSkewMs\x12\"\n" +
+	"\rtime_shift_ms\x18\x14 \x01(\x03R\vtimeShiftMs\x12$\n" +
 	"\x0ewatcher_lag_ms\x18\x05 \x01(\x03R\fwatcherLagMs\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\"\n" +
 	"\rdisk_delay_ms\x18\a \x01(\x03R\vdiskDelayMs\x12\x1a\n" +

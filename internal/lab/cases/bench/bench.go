@@ -37,6 +37,8 @@ type Load struct {
 	TreasuryReadsPerSecond float64
 	// CloseAt, unless 0, is the time in the traffic at which a business day is closed.
 	CloseAt time.Duration
+	// InvoiceCount and DayCount are 0 except in the cases that post forward-dated invoices, which ignore most Parameters.
+	InvoiceCount, DayCount int
 }
 
 // Benchmark is one named case.

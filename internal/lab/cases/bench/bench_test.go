@@ -36,7 +36,8 @@ func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
 	longtest.SkipIfShort(t)
 	expectedFigures := map[string]string{
 		"reads": "obligation: p99", "dense-import": "unrelated pair: longest", "history": "many readers: events",
-		"members": "failover: every stream has caught up after",
+		"members":    "failover: every stream has caught up after",
+		"open-debts": "hold: p99", "value-date": "netted after", "month": "day 2: backup",
 	}
 	for _, benchmark := range List(1) {
 		expectedFigure, isTested := expectedFigures[benchmark.Name]
@@ -50,6 +51,7 @@ func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
 			if benchmark.Name == "members" {
 				load.Rate, load.Duration = 20, memberPhaseCount*time.Second
 			}
+			load.InvoiceCount, load.DayCount = 200, 2
 			load.Market.DealerCount, load.Market.BrokerShare = 5, 0.2
 			result, err := benchmark.BuildCase().Run(t.Context(), cases.Options{
 				Cluster: cluster.Options{

@@ -157,6 +157,9 @@ func (c *Core) getTimeMSAt(monotonic time.Duration) int64 {
 // convertToGroupTimeMS adds the group's skew and drift to wallTime.
 func (c *Core) convertToGroupTimeMS(wallTime time.Duration) int64 {
 	settings := c.getSettings()
+	if c.config.GetTimeShift != nil {
+		wallTime += c.config.GetTimeShift()
+	}
 	timeMS := (wallTime + time.Duration(settings.ClockSkewNs)).Milliseconds() + settings.AccumulatedDriftMs
 	if originMS := getDriftOriginMS(settings, c.applied); originMS != 0 {
 		timeMS += (timeMS - originMS) * settings.ClockDriftPpm / partsPerMillion

@@ -64,6 +64,8 @@ type Config struct {
 	ServedTermStart TermStart
 	// SteadyTime continues the GetSteadyOffset of an earlier run at the time of New. If it is 0, the wall clock does.
 	SteadyTime time.Duration
+	// GetTimeShift is nil except in tests and benchmarks that let days pass. It is added to the group's clock at once.
+	GetTimeShift func() time.Duration
 	// IsUnservedSuccessor is true if the replica has replaced another one, and has never caught up.
 	IsUnservedSuccessor bool
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
