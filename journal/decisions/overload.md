@@ -120,7 +120,7 @@ The measured delay is that of postings that were admitted one delay ago. So the 
 | Divide the cycles in flight by the rate at which they end | It leads the measured delay, but a burst that the cluster can carry looks the same for half a second. Not built. |
 | Limit the growth of the admitted rate | It would refuse a cold start and every burst. Not built. |
 | Once the delay is high, steer the time that the admitted, unfinished postings need at the recent peak throughput | Chosen. The gateway knows its own admissions at once. The peak keeps a failover's stall from looking like a loss of capacity. |
-| Keep the limit until nothing has been refused for a second | Chosen with it. |
+| Keep the limit for a second after the delay was last high | Chosen with it. Keeping it for as long as anything is refused was built first, but then a low limit can only rise by 40% in each round. |
 | Count a fast ledger's confirmation as if that ledger were slow | Chosen. Ledger 14's 250 ms had hidden the first 230 ms of ledger 1's backlog. |
 
 In the model, the longest latency after the first peak fell from 2.4 s to 1.4 s, with the whole throughput. The first peak only fell from 2.45 to 2.25 s, because nothing

@@ -12,7 +12,7 @@ const (
 	// minRate postings a second are always admitted. It is twice the required peak, so no fault limits that load.
 	minRate = 10_000
 	// The limit equals the measured throughput when the delay exceeds the usual one by targetQueueDelay. It halves with
-	// each further halvingDelay. It applies above minQueueDelay, and until nothing has been refused for liftDelay.
+	// each further halvingDelay. It applies above minQueueDelay, and for liftDelay afterwards.
 	targetQueueDelay = 400 * time.Millisecond
 	liftDelay        = time.Second
 	halvingDelay     = 800 * time.Millisecond
@@ -27,8 +27,8 @@ const (
 
 // sample is the gateway's progress at one answer of the finder.
 type sample struct {
-	time                        time.Time
-	admittedCount, refusedCount int64
+	time          time.Time
+	admittedCount int64
 	// cursors has the last posting that each ledger has confirmed. oldestAdmissionAt is the earliest admission among
 	// the postings that were confirmed since the previous sample, or time if there are none.
 	cursors           []uint64
@@ -45,6 +45,8 @@ type controller struct {
 	delay, usualDelay time.Duration
 	// aboveMinRateAt is the last time at which the limit exceeded minRate.
 	aboveMinRateAt time.Time
+	// congestedAt is the last time at which the delay exceeded the usual one by minQueueDelay.
+	congestedAt time.Time
 }
 
 // findSample returns the first sample for which isSelected is true, or else the last.
@@ -97,7 +99,10 @@ func (c *controller) computeLimit(latest sample, status *pb.FinderStatus, minDel
 	c.samples[len(c.samples)-1].processedCount = c.findSampleOfAge(c.delay).admittedCount
 
 	limit := math.Inf(1)
-	if c.delay-c.usualDelay > minQueueDelay || latest.refusedCount > c.findSampleOfAge(liftDelay).refusedCount {
+	if c.delay-c.usualDelay > minQueueDelay {
+		c.congestedAt = now
+	}
+	if now.Sub(c.congestedAt) < liftDelay {
 		limit = c.computeCongestedLimit()
 	}
 	if limit > minRate {

@@ -43,10 +43,10 @@ type Limiter struct {
 
 	mutex sync.Mutex
 	// limit is in postings per second, or +Inf. nextAdmissionAt is when the admitted postings are within it.
-	limit                       float64
-	nextAdmissionAt             time.Time
-	admittedCount, refusedCount int64
-	cursors                     [config.MaxLedgerCount]uint64
+	limit           float64
+	nextAdmissionAt time.Time
+	admittedCount   int64
+	cursors         [config.MaxLedgerCount]uint64
 	// oldestAdmissionAt is that of the next sample, or zero.
 	oldestAdmissionAt time.Time
 }
@@ -71,7 +71,6 @@ func (l *Limiter) AdmitPostings(postingCount int) *pb.Error {
 	defer l.mutex.Unlock()
 	excess := max(l.nextAdmissionAt.Sub(now), 0)
 	if excess > smallBatchBurstDuration || excess > burstDuration && postingCount > maxSmallBatchCount {
-		l.refusedCount += int64(postingCount)
 		return pb.NewError(apierror.Overloaded, "netting is behind, so the gateway admits only %.0f postings per second", l.limit)
 	}
 	l.admittedCount += int64(postingCount)
@@ -98,8 +97,7 @@ func (l *Limiter) takeSample() sample {
 	defer l.mutex.Unlock()
 	now := time.Now()
 	taken := sample{
-		time: now, admittedCount: l.admittedCount, refusedCount: l.refusedCount,
-		cursors: slices.Clone(l.cursors[:]), oldestAdmissionAt: cmp.Or(l.oldestAdmissionAt, now),
+		time: now, admittedCount: l.admittedCount, cursors: slices.Clone(l.cursors[:]), oldestAdmissionAt: cmp.Or(l.oldestAdmissionAt, now),
 	}
 	l.oldestAdmissionAt = time.Time{}
 	return taken

@@ -200,3 +200,27 @@ func TestImportLeavesRoomForSinglePostings(t *testing.T) {
 		}
 	})
 }
+
+func TestLimitEndsSoonAfterAStall(t *testing.T) {
+	t.Parallel()
+	const offeredRate, startStep, maxLimitedSeconds = capacity * 8 / 10, 5 * stepsPerSecond, 3
+	for _, stallSeconds := range []int{1, 3, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			model := &clusterModel{readRate: capacity, settleDuration: 400 * time.Millisecond}
+			limiters, endStep, limitedSteps := startLimiters(t, model, 1), startStep+stallSeconds*stepsPerSecond, 0
+			for step := range 40 * stepsPerSecond {
+				if model.settleRate = capacity; step >= startStep && step < endStep {
+					model.settleRate = 0
+				}
+				model.runStep(t, limiters, offeredRate)
+				if getEarlierCount(model.admittedCounts, 0)-getEarlierCount(model.admittedCounts, 1) < offeredRate/stepsPerSecond {
+					limitedSteps = step - endStep
+				}
+				time.Sleep(stepDuration)
+			}
+			if limitedSteps > maxLimitedSeconds*stepsPerSecond {
+				t.Errorf("postings are refused %d steps after a stall of %d s, expected at most %d s", limitedSteps, stallSeconds, maxLimitedSeconds)
+			}
+		})
+	}
+}
