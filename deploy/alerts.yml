@@ -201,10 +201,12 @@ groups:
           summary: "{{ $labels.group }} spends {{ $value | humanizePercentage }} of its time applying entries."
           runbook: runbook.md#groupsaturated
       - alert: LedgerNearlyFull
-        expr: max by (group) (cervane_ledger_accounts) > 4e6 or max by (group) (cervane_ledger_open_obligations) > 20e6
+        expr: >-
+          max by (group) (cervane_ledger_accounts) > 4e6 or max by (group) (cervane_ledger_open_obligations) > 120e6
+          or max by (group) (cervane_ledger_open_obligations - cervane_ledger_deferred_obligations) > 20e6
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.group }} holds {{ $value }} accounts of 5 million, or open obligations of 25 million."
+          summary: "{{ $labels.group }} holds {{ $value }} accounts of 5 million, open obligations of 150 million, or due ones of 25 million."
           runbook: runbook.md#ledgernearlyfull
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(cervane_replica_log_write_seconds_bucket[5m])) > 0.1

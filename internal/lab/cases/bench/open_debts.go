@@ -31,6 +31,7 @@ func executeOpenDebts(ctx context.Context, s *session) error {
 		r := &openDebtsRun{invoiceCluster: c, today: today}
 		for _, step := range []func(context.Context) error{
 			r.measureOrdinaryPosts, r.postInvoices, r.measureRestart, r.measureOrdinaryPosts, r.checkRepeatedPosts, r.measureReads,
+			r.measureLaterRestart,
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -70,7 +71,7 @@ func (r *openDebtsRun) measureOrdinaryPosts(ctx context.Context) error {
 }
 
 func (r *openDebtsRun) postInvoices(ctx context.Context) error {
-	// No invoice is due on either date, and the first close takes the ordinary posts out of the second.
+	// This close takes the ordinary posts out of the one that is timed.
 	if _, err := r.closeDay(ctx, r.today-1); err != nil {
 		return err
 	}
@@ -103,10 +104,16 @@ func (r *openDebtsRun) measureRestart(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.AddFigure(fmt.Sprintf("restart of %s after SIGKILL", node.ID), elapsed.Seconds(), "s")
+		r.AddFigure(fmt.Sprintf("restart of %s, killed after the last post", node.ID), elapsed.Seconds(), "s")
 	}
 	elapsed, err := r.closeDay(ctx, r.today)
 	r.AddFigure("close of the day of the posts", elapsed.Seconds(), "s")
+	return err
+}
+
+func (r *openDebtsRun) measureLaterRestart(ctx context.Context) error {
+	elapsed, err := timeRestart(ctx, r.local, []config.Node{r.replica})
+	r.AddFigure(fmt.Sprintf("restart of %s, killed after the reads", r.replica.ID), elapsed.Seconds(), "s")
 	return err
 }
 
