@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// addMatchedTrade funds and reports a trade in two slices: p0 pays 100 on ledger 1, and p1 pays 80 on ledger 2.
+func (h *testHistory) addMatchedTrade(editTrade func(*pb.Trade)) *pb.Trade {
+	trade := &pb.Trade{
+		Id: "fx", State: pb.TradeMatched, SliceCount: 2,
+		First:  &pb.TradeSide{Payer: "p0", Ledger: 1, Amount: 100, IsPosted: true},
+		Second: &pb.TradeSide{Payer: "p1", Ledger: 2, Amount: 80, IsPosted: true},
+	}
+	h.addTransfer(1, "deposit", issuer, "p0", 1000)
+	h.addTransfer(2, "deposit", issuer, "p1", 1000)
+	h.addTradeEvent(trade, editTrade)
+	return trade
+}
+
+// addTradeEvent reports an edited copy of trade.
+func (h *testHistory) addTradeEvent(trade *pb.Trade, editTrade func(*pb.Trade)) {
+	reported := proto.CloneOf(trade)
+	editTrade(reported)
+	h.addBatch(1, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Trade{Trade: reported}})
+}
+
+// settleTradeLegs locks the legs of a swap for the first slice of trade, and ends each in its element of finalStates.
+func (h *testHistory) settleTradeLegs(submissionID string, trade *pb.Trade, editLegs func([]*pb.Leg), finalStates ...pb.LegState) {
+	legs := swap.BuildTradeSwap(submissionID, trade, 1).Legs
+	editLegs(legs)
+	cycle := h.createAttempt(&testCycle{terms: &pb.SwapTerms{Ledgers: []uint32{1, 2}}, legs: legs}, submissionID, 0)
+	for _, states := range [][]pb.LegState{{locked, locked}, finalStates} {
+		for index, leg := range legs {
+			ledger, amount := h.ledgers[leg.Ledger], leg.Allocations[0].Amount
+			payer, payee := ledger.getAccount(leg.Payer), ledger.getAccount(leg.Payee)
+			event := &pb.LegEvent{
+				Terms: proto.CloneOf(cycle.terms), Leg: leg, PreviousState: cycle.states[index],
+				Status: &pb.LegStatus{LegIndex: uint32(index), State: states[index]}, Obligations: []*pb.ObligationProgress{{}},
+			}
+			event.Terms.Amount, cycle.states[index] = amount, states[index]
+			switch states[index] {
+			case locked:
+				payer.Balance, payer.Escrowed, ledger.escrowTotal, ledger.lockedCount = payer.Balance-amount, amount, amount, 1
+			case claimed:
+				payee.Balance, event.Credited, event.Secret = payee.Balance+amount, amount, cycle.secret
+			default:
+				payer.Balance, event.Cause = payer.Balance+amount, pb.ReleaseCause_RELEASE_CAUSE_CANCEL
+			}
+			if states[index] != locked {
+				payer.Escrowed, ledger.escrowTotal, ledger.lockedCount = 0, 0, 0
+			}
+			event.PayerBalance, event.PayeeBalance = payer.Balance, payee.Balance
+			h.addBatch(leg.Ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Leg{Leg: event}})
+		}
+	}
+}
+
+func TestTradeLegsMustPayTheAgreedSlices(t *testing.T) {
+	t.Parallel()
+	keepTrade, keepLegs := func(*pb.Trade) {}, func([]*pb.Leg) {}
+	for _, testCase := range []struct {
+		name, expectedCheck string
+		editTrade           func(*pb.Trade)
+		editLegs            func([]*pb.Leg)
+		secondState         pb.LegState
+		swapIDs             []string
+	}{
+		{"agreed slice", "", keepTrade, keepLegs, claimed, []string{"a"}},
+		{"slice paid twice", "debt", keepTrade, keepLegs, claimed, []string{"a", "b"}},
+		{"one side paid alone", "all_or_nothing", keepTrade, keepLegs, refunded, []string{"a"}},
+		{"unmatched trade", "debt", func(trade *pb.Trade) { trade.Second.IsPosted = false }, keepLegs, claimed, []string{"a"}},
+		{"future value date", "debt", func(trade *pb.Trade) { trade.DueAtMs = 2 * testStartMS }, keepLegs, claimed, []string{"a"}},
+		{"other rate", "debt", func(trade *pb.Trade) { trade.Second.Amount = 90 }, keepLegs, claimed, []string{"a"}},
+		{"underpaid second leg", "closed_ring", keepTrade, func(legs []*pb.Leg) { legs[1].Allocations[0].Amount-- }, claimed, []string{"a"}},
+	} {
+		h := newTestHistory()
+		trade := h.addMatchedTrade(testCase.editTrade)
+		for _, id := range testCase.swapIDs {
+			h.settleTradeLegs(id, trade, testCase.editLegs, claimed, testCase.secondState)
+		}
+		t.Run(testCase.name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
+	}
+}
+
+func TestTradeEventsMustAgreeWithTheirHistory(t *testing.T) {
+	t.Parallel()
+	for name, editTrade := range map[string]func(*pb.Trade){
+		"changed amount":         func(trade *pb.Trade) { trade.First.Amount++ },
+		"payment without a leg":  func(trade *pb.Trade) { trade.First.Paid++ },
+		"settled without a leg":  func(trade *pb.Trade) { trade.State = pb.TradeSettled },
+		"cancelled by one party": func(trade *pb.Trade) { trade.State, trade.First.CancelRequested = pb.TradeCancelled, true },
+	} {
+		h := newTestHistory()
+		h.addTradeEvent(h.addMatchedTrade(func(*pb.Trade) {}), editTrade)
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, "debt") })
+	}
+}
