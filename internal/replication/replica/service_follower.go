@@ -78,9 +78,14 @@ func startQueryHeartbeats(ctx context.Context, stream pb.GroupService_QueryServe
 	}
 }
 
-// maintainExtracts builds and evicts the cache of history by account, which only queries fill.
+// maintainExtracts builds and evicts the cache of history by account.
 func (n *Node) maintainExtracts() {
-	n.store.Extracts.Run(n.ctx, func(err error) {
+	// This is the replica that leaderTracker.selectFollower tries first, or the only one.
+	isReader := func() bool {
+		leaderID := n.GetStatus().GetLeaderId()
+		return leaderID != 0 && leaderID%uint64(len(n.config.Members))+1 == n.config.MemberID
+	}
+	n.store.Extracts.Run(n.ctx, isReader, func(err error) {
 		n.config.Logger.Warn("members' history is read without its cache, and more slowly", "error", err)
 	})
 }

@@ -2,7 +2,8 @@
 // decode everybody else's.
 //
 // The write path does nothing for it. A span of the journal is cached once queries have spent about as much on its
-// blocks as that costs. The files are never synced, no manifest lists them, and the next start removes them. A failure
+// blocks as that costs, or at once if it was written slowly.
+// The files are never synced, no manifest lists them, and the next start removes them. A failure
 // to write or read one changes no answer. See journal/decisions/history-by-account.md.
 package extracts
 
@@ -22,7 +23,8 @@ type Cache struct {
 	history history.Reader
 	files   *disk.FileSet
 	// wakeUp signals Run that a span is new, due or unreadable.
-	wakeUp chan struct{}
+	wakeUp   chan struct{}
+	prefetch prefetchState
 
 	// mutex guards the fields below, and the elements of spans. It is never held during I/O.
 	mutex      sync.Mutex
@@ -48,6 +50,8 @@ type spanState struct {
 	// isUsed is set by each read. The next Maintain turns it into usedAtMS.
 	isUsed   bool
 	usedAtMS int64
+	// keptUntilMS is set by Prefetch.
+	keptUntilMS int64
 	// readError is set if one of runs cannot be read.
 	readError error
 }
@@ -148,6 +152,18 @@ func (c *Cache) recordReadError(id history.SpanID, err error) {
 	}
 }
 
+// openSpanLocked returns the state of span, and marks it as used.
+func (c *Cache) openSpanLocked(span history.Span) *spanState {
+	state := c.spans[span.ID]
+	if state == nil {
+		state = new(spanState)
+		c.spans[span.ID] = state
+		wait.NotifyWaiter(c.wakeUp)
+	}
+	state.Span, state.isUsed = span, true
+	return state
+}
+
 func (c *Cache) recordMiss(account uint32, cursor uint64) {
 	location, isStored := c.history.LocateNextRecord(cursor - 1)
 	if !isStored || location.IsInMemory {
@@ -155,13 +171,7 @@ func (c *Cache) recordMiss(account uint32, cursor uint64) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := c.spans[location.ID]
-	if state == nil {
-		state = new(spanState)
-		c.spans[location.ID] = state
-		wait.NotifyWaiter(c.wakeUp)
-	}
-	state.Span, state.isUsed = location.Span, true
+	state := c.openSpanLocked(location.Span)
 	// A query that reads several batches of one block decodes it once.
 	if last := state.lastMiss; last.blockOffset != location.BlockOffset || last.account != account || last.cursor >= cursor {
 		state.missedBytes += location.BlockBytes

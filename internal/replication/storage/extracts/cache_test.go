@@ -170,6 +170,36 @@ func TestOneReaderOfAllHistoryCachesNothing(t *testing.T) {
 	s.requireFiles(files)
 }
 
+func TestPrefetchCachesOnlySlowHistoryOfTheReadingReplica(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		intervalMS     int64
+		isReader       bool
+		expectedCursor uint64
+	}{
+		"slow":            {intervalMS: 1000, isReader: true, expectedCursor: lastCursor},
+		"fast":            {intervalMS: 1, isReader: true},
+		"another replica": {intervalMS: 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, timeMS := openStore(t, vfs.NewMem()), int64(0)
+			for cursor := uint64(1); cursor <= entryCount; cursor++ {
+				timeMS += testCase.intervalMS
+				require.NoError(t, s.Extracts.Prefetch(t.Context(), timeMS, testCase.isReader))
+				s.applyEntry(cursor, 0)
+			}
+			for _, idleTime := range []time.Duration{0, 23 * time.Hour} {
+				require.NoError(t, s.Extracts.Maintain(t.Context(), timeMS+idleTime.Milliseconds()))
+			}
+			s.requireCoverage(0, testCase.expectedCursor)
+			for _, idleTime := range []time.Duration{23 * time.Hour, 25 * time.Hour} {
+				require.NoError(t, s.Extracts.Maintain(t.Context(), timeMS+idleTime.Milliseconds()))
+			}
+			s.requireCoverage(0, 0)
+		})
+	}
+}
+
 func TestManyReadersOfOneBatchCacheIt(t *testing.T) {
 	const cursor = 50
 	s := newFilledStore(t, vfs.NewMem())

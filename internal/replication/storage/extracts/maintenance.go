@@ -27,23 +27,38 @@ const (
 	expansionFactor = 10
 )
 
-// Run calls Maintain whenever it is needed, until ctx ends. It passes each failure to report.
-func (c *Cache) Run(ctx context.Context, report func(error)) {
-	for {
+// Run calls Maintain and Prefetch whenever they are needed, until ctx ends. It passes each failure to report.
+// isReader tells whether clients send members' reads to this replica.
+func (c *Cache) Run(ctx context.Context, isReader func() bool, report func(error)) {
+	prefetchTicker := time.NewTicker(prefetchInterval)
+	defer prefetchTicker.Stop()
+	for err := c.Prefetch(ctx, time.Now().UnixMilli(), false); ctx.Err() == nil; {
+		if err != nil {
+			report(err)
+		}
 		var nextCheck <-chan time.Time
 		if len(c.listSpans()) > 0 {
 			nextCheck = time.After(maintenanceInterval)
 		}
 		select {
+		case <-prefetchTicker.C:
+			err = c.Prefetch(ctx, time.Now().UnixMilli(), isReader())
+			continue
 		case <-c.wakeUp:
 		case <-nextCheck:
 		case <-ctx.Done():
 			return
 		}
-		if err := c.Maintain(ctx, time.Now().UnixMilli()); err != nil && ctx.Err() == nil {
-			report(err)
-		}
+		err = c.Maintain(ctx, time.Now().UnixMilli())
 	}
+}
+
+func (c *Cache) getMaxBytes() (int64, error) {
+	freeBytes, err := c.files.GetFreeBytes()
+	if err != nil {
+		return 0, fmt.Errorf("read the free space for extracts: %w", err)
+	}
+	return int64(freeBytes / freeSpaceDivisor), nil
 }
 
 // Maintain drops the spans that are obsolete or exceed the limits, and builds one that is due, on the calling goroutine.
@@ -56,18 +71,17 @@ func (c *Cache) Maintain(ctx context.Context, timeMS int64) error {
 		}
 	}
 	c.mutex.Unlock()
-	freeBytes, err := c.files.GetFreeBytes()
+	maxBytes, err := c.getMaxBytes()
 	if err != nil {
-		return fmt.Errorf("read the free space for extracts: %w", err)
+		return err
 	}
-	maxBytes := int64(freeBytes / freeSpaceDivisor)
 	var due *spanState
 	for _, state := range c.listSpans() {
 		location, isStored := c.history.LocateNextRecord(state.AfterCursor)
 		isObsolete := !isStored || location.ID != state.ID || len(state.runs) > 0 &&
 			state.runs[len(state.runs)-1].firstTimeMS < location.HorizonMS
 		switch {
-		case isObsolete || state.readError != nil || timeMS-state.usedAtMS > idleTimeout.Milliseconds() ||
+		case isObsolete || state.readError != nil || timeMS > max(state.usedAtMS+idleTimeout.Milliseconds(), state.keptUntilMS) ||
 			len(state.runs) > 0 && c.GetStatistics().StoredBytes > maxBytes:
 			c.dropSpan(state.ID)
 			err = errors.Join(err, state.readError)
@@ -76,7 +90,7 @@ func (c *Cache) Maintain(ctx context.Context, timeMS int64) error {
 		}
 	}
 	if due != nil {
-		err = errors.Join(err, c.buildSpan(ctx, due.Span))
+		err = errors.Join(err, c.buildSpan(ctx, due.Span, nil))
 	}
 	return err
 }
@@ -113,7 +127,14 @@ func (c *Cache) dropSpan(id history.SpanID) {
 	releaseRuns(dropped)
 }
 
-func (c *Cache) buildSpan(ctx context.Context, span history.Span) error {
+// buildSpan replaces the runs of span that follow kept, which are all of them or none.
+func (c *Cache) buildSpan(ctx context.Context, span history.Span, kept []*run) error {
+	if len(kept) > 0 {
+		span.AfterCursor = kept[len(kept)-1].lastCursor
+	}
+	if span.AfterCursor >= span.LastCursor {
+		return nil
+	}
 	built, err := c.writeRuns(ctx, span)
 	if err != nil {
 		releaseRuns(built)
@@ -125,8 +146,8 @@ func (c *Cache) buildSpan(ctx context.Context, span history.Span) error {
 	}
 	c.mutex.Lock()
 	state := c.spans[span.ID]
-	replaced := state.runs
-	state.runs, state.missedBytes, state.isUsed = built, 0, true
+	replaced := state.runs[len(kept):]
+	state.runs, state.missedBytes, state.isUsed = slices.Concat(kept, built), 0, true
 	c.statistics.StoredBytes += sumRunBytes(built) - sumRunBytes(replaced)
 	c.statistics.BuildCount++
 	c.mutex.Unlock()

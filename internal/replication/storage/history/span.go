@@ -28,10 +28,27 @@ type Span struct {
 type Location struct {
 	Span
 	BlockOffset, BlockBytes int64
+	// RemainingBytes of the span start with that block.
+	RemainingBytes    int64
+	IsColumnarJournal bool
 	// IsInMemory is true if the record is also in the stream's tail.
 	IsInMemory bool
 	// HorizonMS is the result of GetHorizonMS.
 	HorizonMS int64
+}
+
+// GetSpanBytes returns the stored size from which a span takes no further block.
+func (r Reader) GetSpanBytes() int64 { return max(r.history.options.SegmentBytes/spansPerSegment, 1) }
+
+// GetStoredCursor returns the last cursor of StreamEvents that has reached a segment.
+func (r Reader) GetStoredCursor() uint64 {
+	r.history.mutex.RLock()
+	defer r.history.mutex.RUnlock()
+	source := &r.history.streams[machine.StreamEvents]
+	if len(source.segments) == 0 {
+		return source.deletedCursor
+	}
+	return source.segments[len(source.segments)-1].getLastCursor()
 }
 
 // LocateNextRecord finds the first record of StreamEvents after afterCursor, without I/O. isStored is false if no
@@ -50,7 +67,7 @@ func (r Reader) LocateNextRecord(afterCursor uint64) (location Location, isStore
 	if afterCursor < source.deletedCursor || segmentIndex == len(source.segments) {
 		return location, false
 	}
-	stored, spanBytes := &source.segments[segmentIndex], max(h.options.SegmentBytes/spansPerSegment, 1)
+	stored, spanBytes := &source.segments[segmentIndex], r.GetSpanBytes()
 	blockIndex, _ := slices.BinarySearch(stored.lastCursors, afterCursor+1)
 	blockOffset := stored.offsets[blockIndex]
 	spanIndex := blockOffset / spanBytes
@@ -68,6 +85,7 @@ func (r Reader) LocateNextRecord(afterCursor uint64) (location Location, isStore
 	}
 	return Location{
 		Span: span, BlockOffset: blockOffset, BlockBytes: getBlockEnd(stored.offsets, blockIndex, stored.size) - blockOffset,
+		RemainingBytes: stored.offsets[firstIndex] + span.StoredBytes - blockOffset, IsColumnarJournal: stored.kind == segmentJournal,
 		IsInMemory: afterCursor >= source.tailBaseCursor, HorizonMS: h.applied.horizonMS,
 	}, true
 }
