@@ -112,3 +112,12 @@ The write path did not change, so I take the last row as no rise, and not as a g
 
 With 4 million invoices due at once, on one replica and four busy cores, the first 200 members cost 1,430 us an event, the next 2,000 cost 110, and then 20,000
 cost 10.6. All three passes together cost 38 us an event. The gateway took 12.7 us for each event of the last.
+
+## Before the first read
+
+No layout that the write path can afford makes a first read cheap. But the copy costs only 7 us and 850 bytes for a posting, which a cluster at the required peak has to spare.
+The follower that clients read from therefore builds the extracts of new history every 10 s, in sixteenths of a span, and keeps them for a day. It skips history that is stored
+faster than 128 KB/s, about 1,300 postings/s on one ledger, and uses at most half of the cache's space. Three million postings a day then take about 2.5 GB.
+
+`cervane bench history --rate 1000 --duration 150s --participants 4000`, side by side on four busy cores, one run each: the first 200 readers cost the ledger 105 us an event before,
+and 11.9 us with it. Later readers cost 5 to 6 us in both. History that is older than a day, was written under heavy load, or precedes a restart or a change of leader is as cold as before.

@@ -3,6 +3,8 @@
 The machines and the method are those of [disk-bandwidth.md](../decisions/disk-bandwidth.md). Each figure is from one run, with two shards. The three machines
 differed in speed, and their hosts withheld up to 4 cores. `cervane bench` prints the same stages. To see the limits behind the disk, give it `--data-directory` on a tmpfs.
 
+Rank 1 was [halved later](../decisions/bytes-for-a-posting.md).
+
 | Rank | Limit | Evidence | What to try |
 |---|---|---|---|
 | 1 | The disk, at 400 to 500 MiB/s | 210,000 postings/s write 400 MiB/s, and 300,000 write 550 to 680. 310,000 discharges/s need about 420,000 postings/s, so the bytes must halve, or the nodes need several disks. | Used IDs are 80 bytes for each posting and replica. A shard's records repeat what its ledgers store. Ledgers log each cycle's submission ID and terms with every leg. The archive's snapshots copy the history again. |

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A merge grows a run by at least idMergeFactor, or by smallIDMergeFactor if it is smaller than half a memtable. An ID
+	// A merge grows a run by at least idMergeFactor, or by smallIDMergeFactor if it is below a quarter of a memtable. An ID
 	// that arrives at a high rate is thus written at most 4 times, and a ledger with a low rate still has few runs.
 	idMergeFactor      = 8
 	smallIDMergeFactor = 4
@@ -89,24 +89,23 @@ func releaseIDRuns(runs []*idRun) {
 	}
 }
 
-// findIDMergeInputs returns the oldest adjacent runs that together are
-// its merge factor times the size of the first, or twice if no more fit in one run.
+// findIDMergeInputs returns the oldest adjacent runs that together are the merge factor times the size of the largest,
+// or twice if no more fit in one run. A snapshot's short run therefore causes no merge of a full one after it.
 func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
 	getSize := func(run *idRun) int { return max(int(run.stored.IdCount), memtableCapacity/minIDRunDivisor, 1) }
 	maxSize := maxIDRunMemtables * memtableCapacity
 	for first := range runs {
-		end, totalSize := first, 0
+		end, totalSize, largestSize := first, 0, 0
 		for ; end < len(runs) && totalSize+getSize(runs[end]) <= maxSize; end++ {
-			totalSize += getSize(runs[end])
+			totalSize, largestSize = totalSize+getSize(runs[end]), max(largestSize, getSize(runs[end]))
 		}
-		firstSize := getSize(runs[first])
-		requiredSize := idMergeFactor * firstSize
+		requiredSize := idMergeFactor * largestSize
 		if requiredSize > maxSize {
-			requiredSize = 2 * firstSize
-		} else if 2*firstSize < memtableCapacity {
-			requiredSize = smallIDMergeFactor * firstSize
+			requiredSize = 2 * largestSize
+		} else if 4*largestSize < memtableCapacity {
+			requiredSize = smallIDMergeFactor * largestSize
 		}
-		if totalSize >= requiredSize {
+		if end > first && totalSize >= requiredSize {
 			return slices.Clone(runs[first:end])
 		}
 	}

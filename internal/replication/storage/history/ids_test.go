@@ -105,7 +105,7 @@ func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
 	const capacity, idCount = 1 << 19, 400_000_000
 	for name, flushSizes := range map[string][]uint64{
 		"full memtables": {capacity}, "snapshots between them": {capacity, capacity, 50_000}, "only snapshots": {9000},
-		"large snapshots": {300_000},
+		"large snapshots": {300_000}, "a snapshot after each": {capacity, 20_000},
 	} {
 		var runs []*idRun
 		var storedCount, writtenCount uint64
