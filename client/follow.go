@@ -52,18 +52,42 @@ func (c *Client) FollowCycles(
 func (c *Client) FollowParticipant(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.LedgerEventBatch) error,
 ) error {
+	parts := partJoiner[*pb.LedgerEvent]{}
+	return followLedgers(ctx, c, c.StreamParticipantEvents, request, func(batch *pb.LedgerEventBatch) error {
+		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
+			return nil
+		}
+		return handle(batch)
+	})
+}
+
+// FollowFlatEvents is like FollowParticipant for flat events, but may repeat some after a failure. Their IDs tell.
+func (c *Client) FollowFlatEvents(
+	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.FlatEventBatch) error,
+) error {
+	return followLedgers(ctx, c, c.StreamFlatEvents, request, handle)
+}
+
+// followLedgers is followStream for a participant's stream, which has a cursor for each ledger.
+func followLedgers[Message any, Batch interface {
+	*Message
+	ledgerBatch
+}](
+	ctx context.Context, c *Client,
+	openStream func(context.Context, *pb.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[Message], error),
+	request *pb.StreamParticipantEventsRequest, handle func(Batch) error,
+) error {
 	request = proto.CloneOf(request)
 	if request.AfterCursors == nil {
 		request.AfterCursors = map[uint32]uint64{}
 	}
-	parts := partJoiner[*pb.LedgerEvent]{}
 	// The jitter spreads the members' new streams when a ledger is down for all of them.
 	silenceTimeout := c.transport.silenceTimeout + rand.N(c.transport.silenceTimeout/2+1)
 	silences := &ledgerSilences{timeout: silenceTimeout}
 	var ledgerCount uint32
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,
-	) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error) {
+	) (*connect.ServerStreamForClient[Message], error) {
 		if len(request.Ledgers) == 0 && ledgerCount == 0 {
 			network, err := c.GetNetwork(ctx, &pb.GetNetworkRequest{})
 			if err != nil {
@@ -75,18 +99,16 @@ func (c *Client) FollowParticipant(
 			}
 		}
 		silences.beginStream(request, ledgerCount)
-		return c.StreamParticipantEvents(ctx, request)
+		return openStream(ctx, request)
 	}
-	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {
+	return followStream(ctx, c, open, request, func(message *Message) error {
+		batch := Batch(message)
 		if silences.observeMessage(batch) {
 			// The next stream sends this message again, unless it only reports progress.
 			return errLedgerSilent
 		}
 		defer silences.resumeWaiting()
-		request.AfterCursors[batch.Ledger], request.ClusterId = batch.Cursor, batch.ClusterId
-		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
-			return nil
-		}
+		request.AfterCursors[batch.GetLedger()], request.ClusterId = batch.GetCursor(), batch.GetClusterId()
 		return handle(batch)
 	})
 }

@@ -12,6 +12,15 @@ const maxSilenceFactor = 8
 
 var errLedgerSilent = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the gateway reports nothing of a ledger")
 
+// ledgerBatch is a message of a participant's stream.
+type ledgerBatch interface {
+	GetLedger() uint32
+	GetCursor() uint64
+	GetClusterId() string
+	GetTimeMs() int64
+	HasEvents() bool
+}
+
 // ledgerSilences notices that a participant's stream brings the progress of only some of its ledgers. The timeout of a
 // ledger doubles each time, because it may be down for every gateway.
 type ledgerSilences struct {
@@ -59,25 +68,25 @@ func (s *ledgerSilences) resumeWaiting() { s.waitingSince = time.Now() }
 
 // measureSilence returns the part of the wait for batch in which the gateway could have reported another ledger. Such a
 // report queues behind a backlog of events, so their transfer counts only as far as it advances newestTimeMS.
-func (s *ledgerSilences) measureSilence(batch *pb.LedgerEventBatch) time.Duration {
+func (s *ledgerSilences) measureSilence(batch ledgerBatch) time.Duration {
 	elapsed := time.Since(s.waitingSince)
-	if len(batch.Events) > 0 {
+	if batch.HasEvents() {
 		if s.newestTimeMS == 0 {
 			return 0
 		}
-		elapsed = min(elapsed, time.Duration(max(batch.TimeMs-s.newestTimeMS, 0))*time.Millisecond)
+		elapsed = min(elapsed, time.Duration(max(batch.GetTimeMs()-s.newestTimeMS, 0))*time.Millisecond)
 	}
-	s.newestTimeMS = max(s.newestTimeMS, batch.TimeMs)
+	s.newestTimeMS = max(s.newestTimeMS, batch.GetTimeMs())
 	return elapsed
 }
 
 // observeMessage reports whether a ledger other than that of batch has been silent for its timeout.
-func (s *ledgerSilences) observeMessage(batch *pb.LedgerEventBatch) (hasExpired bool) {
+func (s *ledgerSilences) observeMessage(batch ledgerBatch) (hasExpired bool) {
 	elapsed := s.measureSilence(batch)
-	s.addLedger(batch.Ledger)
+	s.addLedger(batch.GetLedger())
 	for index := range s.ledgers {
 		silence := &s.ledgers[index]
-		if silence.duration += elapsed; silence.ledger == batch.Ledger {
+		if silence.duration += elapsed; silence.ledger == batch.GetLedger() {
 			silence.duration, silence.timeout = 0, s.timeout
 		} else if silence.duration > silence.timeout {
 			silence.timeout, hasExpired = min(2*silence.timeout, maxSilenceFactor*s.timeout), true

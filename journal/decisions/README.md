@@ -37,6 +37,7 @@
 - [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
 - [Applying and linking on several goroutines](finder-stages.md)
 - [A finder's takeover under load](finder-takeover.md)
+- [Flat events, the relay and two thin SDKs](flat-events.md)
 - [A framed protocol for members' calls](framed-protocol.md)
 - [Funding advice](funding-advice.md)
 - [The gateway's data path](gateway-data-path.md)

@@ -56,6 +56,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newClusterCommand(extension),
 		newCycleCommand(),
 		newDayCommand(),
+		newEventsCommand(),
 		newLedgerCommand(),
 		newMachineCommand(),
 		newObligationCommand(),

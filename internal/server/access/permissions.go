@@ -37,7 +37,7 @@ var participantMethods = map[string]auth.Permissions{
 	"ListPayments": permissionRead, "ListPositions": permissionRead, "ListOpenLegs": permissionRead,
 	"ExplainObligation": permissionRead, "GetFundingAdvice": permissionRead, "ListOperatorActions": permissionRead,
 	"ListTokens":              permissionRead,
-	"StreamParticipantEvents": permissionRead,
+	"StreamParticipantEvents": permissionRead, "StreamFlatEvents": permissionRead,
 
 	"PostObligation": permissionPost, "PostObligations": permissionPost, "CheckObligations": permissionPost,
 	"AmendObligation": permissionPost, "CancelObligation": permissionPost, "HoldObligation": permissionPost,
@@ -70,7 +70,7 @@ var selfCheckedReads = map[string]bool{
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ListPayments": true, "ListOpenLegs": true,
 	"GetWithdrawal": true, "ListWithdrawals": true, "ListApprovals": true,
 	"GetTrade": true, "ListTrades": true, "GetLiquidity": true,
-	"StreamLedgerEvents": true, "StreamParticipantEvents": true,
+	"StreamLedgerEvents": true, "StreamParticipantEvents": true, "StreamFlatEvents": true,
 
 	"GetClusterStatus": true, "GetNetwork": true, "GetIdentity": true, "RenewToken": true,
 }

@@ -78,7 +78,8 @@ func (g *Gateway) scheduleCall(token, method string, isFramed bool, resume func(
 	}
 	g.admission.HoldCall(admission.Call{
 		Participant: caller.Claims.Subject, RunningCount: g.quotas.CountCalls(caller.Claims.Subject),
-		IsEventStream: method == "StreamParticipantEvents", IsFramed: isFramed,
+		IsEventStream: method == "StreamParticipantEvents" || method == "StreamFlatEvents",
+		IsFramed:      isFramed,
 		Resume: func(refusal *pb.Error) {
 			if refusal != nil {
 				g.metrics.countCall("admission", refusal)

@@ -6498,7 +6498,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x1ccervane/v1/flat_events.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -7020,7 +7020,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xda0\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb81\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -7083,7 +7083,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fListOpenLegs\x12\x1f.cervane.v1.ListOpenLegsRequest\x1a .cervane.v1.ListOpenLegsResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aLockLeg\x12\x1a.cervane.v1.LockLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12E\n" +
 	"\bClaimLeg\x12\x1b.cervane.v1.ClaimLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12e\n" +
-	"\x17StreamParticipantEvents\x12*.cervane.v1.StreamParticipantEventsRequest\x1a\x1c.cervane.v1.LedgerEventBatch0\x01\x12[\n" +
+	"\x17StreamParticipantEvents\x12*.cervane.v1.StreamParticipantEventsRequest\x1a\x1c.cervane.v1.LedgerEventBatch0\x01\x12\\\n" +
+	"\x10StreamFlatEvents\x12*.cervane.v1.StreamParticipantEventsRequest\x1a\x1a.cervane.v1.FlatEventBatch0\x01\x12[\n" +
 	"\x12StreamLedgerEvents\x12%.cervane.v1.StreamLedgerEventsRequest\x1a\x1c.cervane.v1.LedgerEventBatch0\x01\x12S\n" +
 	"\fStreamCycles\x12\x1f.cervane.v1.StreamCyclesRequest\x1a .cervane.v1.StreamCyclesResponse0\x01\x12H\n" +
 	"\vGetIdentity\x12\x1e.cervane.v1.GetIdentityRequest\x1a\x14.cervane.v1.Identity\"\x03\x90\x02\x01\x12E\n" +
@@ -7274,6 +7275,7 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ListOperatorActionsResponse)(nil),    // 146: cervane.v1.ListOperatorActionsResponse
 	(*GetClosePreviewResponse)(nil),        // 147: cervane.v1.GetClosePreviewResponse
 	(*LedgerEventBatch)(nil),               // 148: cervane.v1.LedgerEventBatch
+	(*FlatEventBatch)(nil),                 // 149: cervane.v1.FlatEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -7409,99 +7411,101 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	47,  // 130: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
 	48,  // 131: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
 	50,  // 132: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 133: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 134: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 135: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 136: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 137: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 138: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 139: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 140: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 141: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 142: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 143: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 144: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 145: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 146: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 147: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 148: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 149: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 150: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 151: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 152: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 153: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 154: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 155: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 156: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 157: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
-	11,  // 158: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
-	11,  // 159: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 160: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 161: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11,  // 162: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
-	11,  // 163: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
-	105, // 164: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
-	141, // 165: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
-	11,  // 166: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
-	11,  // 167: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
-	142, // 168: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
-	13,  // 169: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 170: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	109, // 171: cervane.v1.ClearingService.MoveFunds:output_type -> cervane.v1.Cycle
-	143, // 172: cervane.v1.ClearingService.GetLiquidity:output_type -> cervane.v1.GetLiquidityResponse
-	11,  // 173: cervane.v1.ClearingService.PostTrade:output_type -> cervane.v1.WriteResult
-	11,  // 174: cervane.v1.ClearingService.CancelTrade:output_type -> cervane.v1.WriteResult
-	107, // 175: cervane.v1.ClearingService.GetTrade:output_type -> cervane.v1.Trade
-	144, // 176: cervane.v1.ClearingService.ListTrades:output_type -> cervane.v1.ListTradesResponse
-	109, // 177: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 178: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 179: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	109, // 180: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 181: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	109, // 182: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	102, // 183: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 184: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	102, // 185: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 186: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 187: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	145, // 188: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 189: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	103, // 190: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 191: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	103, // 192: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 193: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	146, // 194: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	116, // 195: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	147, // 196: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
-	34,  // 197: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 198: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 199: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 200: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 201: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 202: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 203: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 204: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 205: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	148, // 206: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	148, // 207: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 208: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 209: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 210: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 211: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 212: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 213: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 214: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 215: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 216: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 217: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 218: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 219: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 220: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 221: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 222: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 223: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	150, // [150:224] is the sub-list for method output_type
-	76,  // [76:150] is the sub-list for method input_type
+	50,  // 133: cervane.v1.ClearingService.StreamFlatEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 134: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 135: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 136: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 137: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 138: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 139: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 140: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 141: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 142: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 143: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 144: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 145: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 146: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 147: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 148: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 149: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 150: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 151: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 152: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 153: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 154: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 155: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 156: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 157: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 158: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 159: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 160: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 161: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 162: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11,  // 163: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
+	11,  // 164: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
+	105, // 165: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
+	141, // 166: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
+	11,  // 167: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
+	11,  // 168: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
+	142, // 169: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
+	13,  // 170: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 171: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	109, // 172: cervane.v1.ClearingService.MoveFunds:output_type -> cervane.v1.Cycle
+	143, // 173: cervane.v1.ClearingService.GetLiquidity:output_type -> cervane.v1.GetLiquidityResponse
+	11,  // 174: cervane.v1.ClearingService.PostTrade:output_type -> cervane.v1.WriteResult
+	11,  // 175: cervane.v1.ClearingService.CancelTrade:output_type -> cervane.v1.WriteResult
+	107, // 176: cervane.v1.ClearingService.GetTrade:output_type -> cervane.v1.Trade
+	144, // 177: cervane.v1.ClearingService.ListTrades:output_type -> cervane.v1.ListTradesResponse
+	109, // 178: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 179: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 180: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	109, // 181: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 182: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	109, // 183: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	102, // 184: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 185: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	102, // 186: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 187: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 188: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	145, // 189: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 190: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	103, // 191: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 192: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	103, // 193: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 194: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	146, // 195: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	116, // 196: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	147, // 197: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
+	34,  // 198: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 199: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 200: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 201: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 202: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 203: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 204: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 205: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 206: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	148, // 207: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	149, // 208: cervane.v1.ClearingService.StreamFlatEvents:output_type -> cervane.v1.FlatEventBatch
+	148, // 209: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 210: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 211: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 212: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 213: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 214: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 215: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 216: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 217: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 218: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 219: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 220: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 221: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 222: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 223: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 224: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 225: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	151, // [151:226] is the sub-list for method output_type
+	76,  // [76:151] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name
@@ -7518,6 +7522,7 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()
+	file_cervane_v1_flat_events_proto_init()
 	file_cervane_v1_funding_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_machine_report_proto_init()

@@ -20,3 +20,9 @@ func (e *LedgerEvent) GetParties() (first, second string) {
 		return "", ""
 	}
 }
+
+// HasEvents is false for a batch that only reports progress.
+func (b *LedgerEventBatch) HasEvents() bool { return len(b.Events) > 0 }
+
+// HasEvents is false for a batch that only reports progress.
+func (b *FlatEventBatch) HasEvents() bool { return len(b.Events) > 0 }

@@ -14,40 +14,67 @@ const maxKeysPerQuery = 500
 
 type obligationKey struct{ debtor, id string }
 
+// ObligationItems groups items by the obligation that they concern. The zero value is empty.
+type ObligationItems[Item any] struct {
+	// keys has the order of the items, in which neighbours share blocks of history.
+	keys  []*pb.ObligationKey
+	byKey map[obligationKey][]Item
+}
+
+// AddItem adds an item that concerns the obligation of debtor with id.
+func (o *ObligationItems[Item]) AddItem(debtor, id string, item Item) {
+	if o.byKey == nil {
+		o.byKey = map[obligationKey][]Item{}
+	}
+	key := obligationKey{debtor, id}
+	if o.byKey[key] == nil {
+		o.keys = append(o.keys, &pb.ObligationKey{Debtor: debtor, Id: id})
+	}
+	o.byKey[key] = append(o.byKey[key], item)
+}
+
+// VisitObligations calls visit with each item and its obligation, of which participant is a party, and deletes that key.
+// The keys of the obligations that have expired remain.
+func VisitObligations[Item any](
+	ctx context.Context, l *groupclient.Ledger, participant string, items *ObligationItems[Item], visit func(Item, *pb.Obligation),
+) *pb.Error {
+	for part := range slices.Chunk(items.keys, maxKeysPerQuery) {
+		query := &pb.ObligationKeysQuery{Keys: part, Participant: participant}
+		result, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
+		if err != nil {
+			return err
+		}
+		for _, obligation := range result.Obligations {
+			key := obligationKey{obligation.Debtor, obligation.Id}
+			for _, item := range items.byKey[key] {
+				visit(item, obligation)
+			}
+			delete(items.byKey, key)
+		}
+	}
+	return nil
+}
+
 // addReferences sets the reference and the counterparty ID of each of participant's entries that has an
 // obligation. The journal stores them only in the records that post, change or close the obligation.
 // It returns the time of the last entry whose obligation was not found, or 0.
 func addReferences(
 	ctx context.Context, l *groupclient.Ledger, participant string, entries []*pb.StatementEntry,
 ) (int64, *pb.Error) {
-	entriesByKey := map[obligationKey][]*pb.StatementEntry{}
-	var keys []*pb.ObligationKey
+	var items ObligationItems[*pb.StatementEntry]
 	for _, entry := range entries {
-		if entry.ObligationId == "" {
-			continue
+		if entry.ObligationId != "" {
+			items.AddItem(getEntryDebtor(participant, entry), entry.ObligationId, entry)
 		}
-		key := obligationKey{debtor: getEntryDebtor(participant, entry), id: entry.ObligationId}
-		if entriesByKey[key] == nil {
-			keys = append(keys, &pb.ObligationKey{Debtor: key.debtor, Id: key.id})
-		}
-		entriesByKey[key] = append(entriesByKey[key], entry)
 	}
-	for part := range slices.Chunk(keys, maxKeysPerQuery) {
-		query := &pb.ObligationKeysQuery{Keys: part, Participant: participant}
-		result, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
-		if err != nil {
-			return 0, err
-		}
-		for _, obligation := range result.Obligations {
-			key := obligationKey{debtor: obligation.Debtor, id: obligation.Id}
-			for _, entry := range entriesByKey[key] {
-				entry.Reference, entry.CounterpartyId = obligation.Reference, obligation.CounterpartyId
-			}
-			delete(entriesByKey, key)
-		}
+	err := VisitObligations(ctx, l, participant, &items, func(entry *pb.StatementEntry, obligation *pb.Obligation) {
+		entry.Reference, entry.CounterpartyId = obligation.Reference, obligation.CounterpartyId
+	})
+	if err != nil {
+		return 0, err
 	}
 	var lastMissingMS int64
-	for _, missingEntries := range entriesByKey {
+	for _, missingEntries := range items.byKey {
 		lastMissingMS = max(lastMissingMS, missingEntries[len(missingEntries)-1].TimeMs)
 	}
 	return lastMissingMS, nil

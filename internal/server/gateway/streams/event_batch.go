@@ -76,6 +76,10 @@ func (r *eventRenderer) renderRecord(record []byte, getBatch func(participant st
 	for reader.Reset(record); reader.ReadRecord(); {
 		parties := [...]string{r.Names.GetName(reader.Payer), r.Names.GetName(reader.Payee)}
 		batches := [...]*eventBatch{getBatch(parties[0]), getBatch(parties[1])}
+		// An event of one member names it twice.
+		if reader.Payer == reader.Payee {
+			batches[1] = nil
+		}
 		if batches == [2]*eventBatch{} {
 			continue
 		}

@@ -18,23 +18,34 @@ import (
 func (s *Service) StreamParticipantEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch],
 ) error {
+	events, err := s.openEventStream(ctx, request, &responseSink{
+		stream: stream, flusher: httpio.GetFlusher(ctx), maxPartBytes: getMaxPartBytes(stream.Conn()),
+		message: pb.LedgerEventBatch{ClusterId: s.cluster.ID},
+	})
+	if err != nil {
+		return err
+	}
+	events.reportsPresence = access.GetCaller(ctx).MayLockLegs()
+	return events.followLedgers(ctx)
+}
+
+// openEventStream checks request, sets its participant, and returns a stream to sink that has not started.
+func (s *Service) openEventStream(
+	ctx context.Context, request *pb.StreamParticipantEventsRequest, sink eventSink,
+) (*eventStream, error) {
 	ledgers, err := s.groups.SelectLedgers(request.Ledgers)
 	cursorLedgers := slices.Sorted(maps.Keys(request.AfterCursors))
 	_, cursorError := s.groups.SelectLedgers(cursorLedgers)
 	caller := access.GetCaller(ctx)
 	if err := apierror.GetFirst(caller.ResolveOwner("participant", &request.Participant), err, cursorError); err != nil {
-		return err
+		return nil, err
 	}
 	for _, ledger := range cursorLedgers {
 		if err := s.checkHistory(request.ClusterId, config.RoleLedger, ledger, request.AfterCursors[ledger]); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	events := newEventStream(request.Participant, len(ledgers), &responseSink{
-		stream: stream, flusher: httpio.GetFlusher(ctx), maxPartBytes: getMaxPartBytes(stream.Conn()),
-		message: pb.LedgerEventBatch{ClusterId: s.cluster.ID},
-	})
-	events.reportsPresence = caller.MayLockLegs()
+	events := newEventStream(request.Participant, len(ledgers), sink)
 	for index, ledger := range ledgers {
 		cursor, hasCursor := request.AfterCursors[ledger.Number]
 		isAddedLater := request.LastFromTipLedger != 0 && ledger.Number > request.LastFromTipLedger
@@ -42,7 +53,7 @@ func (s *Service) StreamParticipantEvents(
 		follower.feed, follower.cursor = s.feeds.getFeed(ledger), cursor
 		follower.startsAtTip = request.FromTip && !hasCursor && !isAddedLater
 	}
-	return events.followLedgers(ctx)
+	return events, nil
 }
 
 // responseSink is the eventSink of StreamParticipantEvents.

@@ -205,6 +205,9 @@ const (
 	// ClearingServiceStreamParticipantEventsProcedure is the fully-qualified name of the
 	// ClearingService's StreamParticipantEvents RPC.
 	ClearingServiceStreamParticipantEventsProcedure = "/cervane.v1.ClearingService/StreamParticipantEvents"
+	// ClearingServiceStreamFlatEventsProcedure is the fully-qualified name of the ClearingService's
+	// StreamFlatEvents RPC.
+	ClearingServiceStreamFlatEventsProcedure = "/cervane.v1.ClearingService/StreamFlatEvents"
 	// ClearingServiceStreamLedgerEventsProcedure is the fully-qualified name of the ClearingService's
 	// StreamLedgerEvents RPC.
 	ClearingServiceStreamLedgerEventsProcedure = "/cervane.v1.ClearingService/StreamLedgerEvents"
@@ -380,6 +383,8 @@ type ClearingServiceClient interface {
 	ClaimLeg(context.Context, *v1.ClaimLegRequest) (*v1.LegResponse, error)
 	// Sends one participant's events on every ledger. A batch without events reports progress.
 	StreamParticipantEvents(context.Context, *v1.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[v1.LedgerEventBatch], error)
+	// Sends the final effects of those events as flat records with stable IDs and the debts' references, at least once.
+	StreamFlatEvents(context.Context, *v1.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[v1.FlatEventBatch], error)
 	// Sends every event of one ledger. A batch without events reports progress.
 	// Operators and auditors only.
 	StreamLedgerEvents(context.Context, *v1.StreamLedgerEventsRequest) (*connect.ServerStreamForClient[v1.LedgerEventBatch], error)
@@ -825,6 +830,12 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(clearingServiceMethods.ByName("StreamParticipantEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		streamFlatEvents: connect.NewClient[v1.StreamParticipantEventsRequest, v1.FlatEventBatch](
+			httpClient,
+			baseURL+ClearingServiceStreamFlatEventsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("StreamFlatEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		streamLedgerEvents: connect.NewClient[v1.StreamLedgerEventsRequest, v1.LedgerEventBatch](
 			httpClient,
 			baseURL+ClearingServiceStreamLedgerEventsProcedure,
@@ -1002,6 +1013,7 @@ type clearingServiceClient struct {
 	lockLeg                 *connect.Client[v1.LockLegRequest, v1.LegResponse]
 	claimLeg                *connect.Client[v1.ClaimLegRequest, v1.LegResponse]
 	streamParticipantEvents *connect.Client[v1.StreamParticipantEventsRequest, v1.LedgerEventBatch]
+	streamFlatEvents        *connect.Client[v1.StreamParticipantEventsRequest, v1.FlatEventBatch]
 	streamLedgerEvents      *connect.Client[v1.StreamLedgerEventsRequest, v1.LedgerEventBatch]
 	streamCycles            *connect.Client[v1.StreamCyclesRequest, v1.StreamCyclesResponse]
 	getIdentity             *connect.Client[v1.GetIdentityRequest, v1.Identity]
@@ -1510,6 +1522,11 @@ func (c *clearingServiceClient) StreamParticipantEvents(ctx context.Context, req
 	return c.streamParticipantEvents.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// StreamFlatEvents calls cervane.v1.ClearingService.StreamFlatEvents.
+func (c *clearingServiceClient) StreamFlatEvents(ctx context.Context, req *v1.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[v1.FlatEventBatch], error) {
+	return c.streamFlatEvents.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // StreamLedgerEvents calls cervane.v1.ClearingService.StreamLedgerEvents.
 func (c *clearingServiceClient) StreamLedgerEvents(ctx context.Context, req *v1.StreamLedgerEventsRequest) (*connect.ServerStreamForClient[v1.LedgerEventBatch], error) {
 	return c.streamLedgerEvents.CallServerStream(ctx, connect.NewRequest(req))
@@ -1777,6 +1794,8 @@ type ClearingServiceHandler interface {
 	ClaimLeg(context.Context, *v1.ClaimLegRequest) (*v1.LegResponse, error)
 	// Sends one participant's events on every ledger. A batch without events reports progress.
 	StreamParticipantEvents(context.Context, *v1.StreamParticipantEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error
+	// Sends the final effects of those events as flat records with stable IDs and the debts' references, at least once.
+	StreamFlatEvents(context.Context, *v1.StreamParticipantEventsRequest, *connect.ServerStream[v1.FlatEventBatch]) error
 	// Sends every event of one ledger. A batch without events reports progress.
 	// Operators and auditors only.
 	StreamLedgerEvents(context.Context, *v1.StreamLedgerEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error
@@ -2218,6 +2237,12 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithSchema(clearingServiceMethods.ByName("StreamParticipantEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceStreamFlatEventsHandler := connect.NewServerStreamHandlerSimple(
+		ClearingServiceStreamFlatEventsProcedure,
+		svc.StreamFlatEvents,
+		connect.WithSchema(clearingServiceMethods.ByName("StreamFlatEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceStreamLedgerEventsHandler := connect.NewServerStreamHandlerSimple(
 		ClearingServiceStreamLedgerEventsProcedure,
 		svc.StreamLedgerEvents,
@@ -2449,6 +2474,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceClaimLegHandler.ServeHTTP(w, r)
 		case ClearingServiceStreamParticipantEventsProcedure:
 			clearingServiceStreamParticipantEventsHandler.ServeHTTP(w, r)
+		case ClearingServiceStreamFlatEventsProcedure:
+			clearingServiceStreamFlatEventsHandler.ServeHTTP(w, r)
 		case ClearingServiceStreamLedgerEventsProcedure:
 			clearingServiceStreamLedgerEventsHandler.ServeHTTP(w, r)
 		case ClearingServiceStreamCyclesProcedure:
@@ -2718,6 +2745,10 @@ func (UnimplementedClearingServiceHandler) ClaimLeg(context.Context, *v1.ClaimLe
 
 func (UnimplementedClearingServiceHandler) StreamParticipantEvents(context.Context, *v1.StreamParticipantEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.StreamParticipantEvents is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) StreamFlatEvents(context.Context, *v1.StreamParticipantEventsRequest, *connect.ServerStream[v1.FlatEventBatch]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.StreamFlatEvents is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) StreamLedgerEvents(context.Context, *v1.StreamLedgerEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error {

@@ -1,0 +1,189 @@
+package relay_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/relay"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const secret = "whsec_c2VjcmV0IG9mIHRoZSB0ZXN0"
+
+// receiver records the obligations of the events that it accepts, each at its first delivery.
+type receiver struct {
+	mutex         sync.Mutex
+	eventIDs      []string
+	obligationIDs []string
+}
+
+func (r *receiver) acceptEvent(t *testing.T, encoded []byte) {
+	var event struct {
+		ID           string `json:"id"`
+		ObligationID string `json:"obligation_id"`
+	}
+	if err := json.Unmarshal(encoded, &event); err != nil {
+		t.Error(err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains(r.eventIDs, event.ID) {
+		r.eventIDs, r.obligationIDs = append(r.eventIDs, event.ID), append(r.obligationIDs, event.ObligationID)
+	}
+}
+
+func (r *receiver) waitForObligations(t *testing.T, expected ...string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !slices.Equal(r.obligationIDs, expected) {
+			return fmt.Errorf("obligation_ids=%q, expected %q", r.obligationIDs, expected)
+		}
+		return nil
+	})
+}
+
+// startRelay follows alice's events until stop is called.
+func startRelay(t *testing.T, f *apitest.Fixture, path string, lastFromTipLedger uint32, sink relay.Sink) (stop func()) {
+	position, err := relay.LoadPosition(path, "alice", lastFromTipLedger)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	task.Go(func() {
+		if err := relay.Run(ctx, f.NewParticipantClient("alice"), position, sink, slog.New(slog.DiscardHandler)); ctx.Err() == nil {
+			t.Errorf("Run has ended: %v", err)
+		}
+	})
+	stop = func() { cancel(); task.Wait(); sink.Close() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func postDebts(t *testing.T, f *apitest.Fixture, ids ...string) {
+	var writes []*pb.Write
+	for _, id := range ids {
+		writes = append(writes, apitest.NewPost(1, "alice", id, "bob", 1))
+	}
+	f.ApplyWrites(t, writes...)
+}
+
+func startCluster(t *testing.T) *apitest.Fixture {
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	f.AddMembers(t, "alice", "bob")
+	return f
+}
+
+func TestWebhookGetsEveryEventAcrossFailuresAndARestart(t *testing.T) {
+	t.Parallel()
+	f, received, path := startCluster(t), &receiver{}, filepath.Join(t.TempDir(), "cursors.json")
+	verifier, err := standardwebhooks.NewWebhook(secret)
+	require.NoError(t, err)
+	// Each status answers one request. The test provides them, so a request without one waits.
+	statuses := make(chan int, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err := errors.Join(err, verifier.Verify(body, request.Header)); err != nil {
+			t.Errorf("method=%s: %v", request.Method, err)
+		}
+		select {
+		case status := <-statuses:
+			if status == http.StatusNoContent {
+				received.acceptEvent(t, body)
+			}
+			http.Redirect(writer, request, "/login", status)
+		case <-request.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	openSink := func() relay.Sink {
+		sink, err := relay.NewWebhookSink(server.URL, secret)
+		require.NoError(t, err)
+		return sink
+	}
+	postDebts(t, f, "past")
+	stop := startRelay(t, f, path, 1, openSink())
+	clustertest.WaitUntil(t, func() error {
+		if position, err := relay.LoadPosition(path, "alice", 0); err != nil || len(position.Cursors) == 0 {
+			return errors.Join(err, errors.New("no cursor is saved"))
+		}
+		return nil
+	})
+	postDebts(t, f, "a", "b", "c")
+	for _, status := range []int{http.StatusNoContent, http.StatusFound, http.StatusInternalServerError, http.StatusNoContent} {
+		statuses <- status
+	}
+	received.waitForObligations(t, "a", "b")
+	stop()
+	f.RestartNodes(t, "gateway")
+	postDebts(t, f, "d")
+	for range cap(statuses) {
+		statuses <- http.StatusNoContent
+	}
+	startRelay(t, f, path, 1, openSink())
+	received.waitForObligations(t, "a", "b", "c", "d")
+}
+
+// No registry that CI reaches has a Kafka broker, so this uses franz-go's implementation of the protocol.
+func TestKafkaGetsEveryEventInOrderAfterARefusal(t *testing.T) {
+	t.Parallel()
+	f, received := startCluster(t), &receiver{}
+	brokers, err := kfake.NewCluster(kfake.SeedTopics(4, "events"), kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "alice", "secret"))
+	require.NoError(t, err)
+	t.Cleanup(brokers.Close)
+	brokers.ControlKey(int16(kmsg.Produce), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		topic, response := request.(*kmsg.ProduceRequest).Topics[0], request.ResponseKind().(*kmsg.ProduceResponse)
+		partition := kmsg.ProduceResponseTopicPartition{Partition: topic.Partitions[0].Partition, ErrorCode: kerr.TopicAuthorizationFailed.Code}
+		response.Topics = []kmsg.ProduceResponseTopic{
+			{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{partition}},
+		}
+		return response, nil, true
+	})
+	sink, err := relay.NewKafkaSink(relay.KafkaConfig{Brokers: brokers.ListenAddrs(), Topic: "events", User: "alice", Password: "secret"})
+	require.NoError(t, err)
+	postDebts(t, f, "a", "b", "c")
+	postDebts(t, f, "d")
+	startRelay(t, f, "", 0, sink)
+
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.ConsumeTopics("events"),
+		kgo.SASL(scram.Auth{User: "alice", Pass: "secret"}.AsSha512Mechanism()))
+	require.NoError(t, err)
+	defer consumer.Close()
+	for ctx := apitest.NewTestContext(t); !slices.Contains(received.obligationIDs, "d") && ctx.Err() == nil; {
+		consumer.PollFetches(ctx).EachRecord(func(record *kgo.Record) { received.acceptEvent(t, record.Value) })
+	}
+	received.waitForObligations(t, "a", "b", "c", "d")
+}
+
+func TestCursorFileOfAnotherMemberOrFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "cursors.json")
+	for _, content := range []string{"", "{}", `{"participant": "bob", "cursors": {"1": 5}}`, `{"participant": "alice", "cursors": {"1":`} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := relay.LoadPosition(path, "alice", 0)
+		if kept, _ := os.ReadFile(path); err == nil || string(kept) != content {
+			t.Errorf("content=%q has error=%v and is now %q, expected a refusal that keeps it", content, err, kept)
+		}
+	}
+}

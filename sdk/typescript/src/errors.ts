@@ -1,0 +1,65 @@
+// The errors of the API.
+
+/** The API's Error message. */
+export interface ErrorDetail {
+  code: string;
+  message?: string;
+  retryable?: boolean;
+  nextAttempt?: number;
+  backupCursor?: string;
+  retryAfterMs?: string;
+}
+
+/** An error of the Connect protocol. */
+export interface RpcStatus {
+  code?: string;
+  message?: string;
+  details?: {type?: string; debug: ErrorDetail}[];
+}
+
+/** These describe one attempt, although they are not retryable. */
+const ATTEMPT_CODES = ['UNAUTHENTICATED', 'INTERNAL', 'UNKNOWN_LEDGER', 'BATCH_TOO_LARGE', 'APPROVAL_PENDING', 'UNKNOWN'];
+/** Without the API's own detail, these RPC statuses come from a proxy or from a gateway that is stopping. */
+const TRANSIENT_STATUSES = ['unavailable', 'resource_exhausted', 'deadline_exceeded', 'canceled', 'internal', 'unknown'];
+
+/** A failed call or item. */
+export class CervaneError extends Error {
+  /** An ErrorCode without its prefix, or UNKNOWN if the gateway has sent none. */
+  readonly code: string;
+  readonly retryable: boolean;
+  readonly nextAttempt: number;
+  readonly backupCursor: bigint;
+  readonly retryAfterMs: number;
+
+  constructor(detail: ErrorDetail) {
+    const code = detail.code.replace('ERROR_CODE_', '');
+    super(`${code}: ${detail.message}`);
+    this.code = code;
+    this.retryable = detail.retryable ?? false;
+    this.nextAttempt = detail.nextAttempt ?? 0;
+    this.backupCursor = BigInt(detail.backupCursor ?? 0);
+    this.retryAfterMs = Number(detail.retryAfterMs ?? 0);
+  }
+
+  static fromStatus({code = 'unknown', message = code, details = []}: RpcStatus): CervaneError {
+    const retryable = TRANSIENT_STATUSES.includes(code);
+    return new CervaneError(details.find(({type}) => type === 'cervane.v1.Error')?.debug ??
+      {code: retryable ? 'UNAVAILABLE' : 'UNKNOWN', message, retryable});
+  }
+
+  /** Whether the write must be repeated, with the same ID, to learn its result. */
+  get mayHaveApplied(): boolean {
+    return this.code === 'UNAVAILABLE' || this.code === 'INTERNAL';
+  }
+
+  /** Whether every repetition of the write gets this error. */
+  get isVerdict(): boolean {
+    return !this.retryable && !ATTEMPT_CODES.includes(this.code);
+  }
+
+  /** Returns what to report if an earlier attempt may have applied. */
+  keepUncertainty(): CervaneError {
+    return this.isVerdict || this.code === 'UNAVAILABLE' || this.code === 'APPROVAL_PENDING' ? this
+      : CervaneError.fromStatus({message: `an earlier attempt may have applied; the last failed with ${this.message}`});
+  }
+}
