@@ -19,6 +19,7 @@ a debt or of funds costs the test of a nil pointer, or of one bit once the ledge
 
 **Urgent debtors get a round of their own, first.** A round starts from the lowest account numbers and stops after about 10,000 debts. My first version had one round, so a
 bulk import by 3,000 other members delayed an urgent debt until their backlog had ended. It also waited, like a close, for the release of a value date's debts from disk.
+The second round at first numbered its request IDs from 0 again, which the simulation caught.
 
 **A deadline is checked at the start of an entry,** so a payment that arrives late within one entry's interval cannot hide the miss.
 

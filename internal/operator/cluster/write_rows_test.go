@@ -142,7 +142,7 @@ var writeRows = []writeRow{
 			request.Urgent, request.DeadlineMs = true, 4_102_444_800_000
 			return dropResult(s.api.PostObligation(s.ctx, request))
 		},
-		expected: "1000 0 | debt 0/500 | -id 0/70",
+		expected: "930 70 | debt 0/500",
 	},
 	{
 		name:  "transfer",

@@ -72,10 +72,10 @@ func (l *Ledger) runIntradayRound() {
 	pending := &l.intraday.pending
 	l.debts.TakeChangedDebtors(book.kind, pending)
 	urgent := pending.ExtractSet(l.intraday.urgentDebtors)
-	paymentCount := book.payRound(&urgent, intradayDebtCount)
+	book.payRound(&urgent, intradayDebtCount)
 	pending.AddSet(urgent)
-	paymentCount += book.payRound(pending, max(intradayDebtCount-paymentCount, 1)+l.debts.GetEntryPostCount())
-	l.totals.intradayPaymentCount += uint64(paymentCount)
+	book.payRound(pending, max(intradayDebtCount-book.paymentCount, 1)+l.debts.GetEntryPostCount())
+	l.totals.intradayPaymentCount += uint64(book.paymentCount)
 }
 
 // encodeIntradayPayments returns nil if no account has had such payments.

@@ -19,6 +19,8 @@ type paymentBook struct {
 	filter          debts.DueFilter
 	actor           wire.Actor
 	requestIDPrefix string
+	// paymentCount covers all rounds of the book, which serves one entry. It numbers the request IDs.
+	paymentCount int
 }
 
 // isPayableBy reports whether the ledger may pay the debts of debtor without its request.
@@ -59,11 +61,11 @@ func describeDebt(source *debts.Obligation) clearing.Debt {
 }
 
 // payRound runs at the end of an entry, without workers. pending has the accounts whose funds or controls have
-// changed, and afterwards those that need a further round. It returns the number of payments.
-func (b *paymentBook) payRound(pending *clearing.AccountSet, maxDebtCount int) (paymentCount int) {
+// changed, and afterwards those that need a further round.
+func (b *paymentBook) payRound(pending *clearing.AccountSet, maxDebtCount int) {
 	l := b.ledger
 	if l.debts.TakeChangedDebtors(b.kind, pending); pending.IsEmpty() {
-		return 0
+		return
 	}
 	payments := clearing.ComputeRound(b, pending, maxDebtCount)
 	// The round has accounted for the changes that its payments make.
@@ -73,7 +75,6 @@ func (b *paymentBook) payRound(pending *clearing.AccountSet, maxDebtCount int) (
 	*pending = remaining
 	l.finishStep()
 	l.removeClosedObligations()
-	return len(payments)
 }
 
 // applyPayments records each payment as a direct one. Their IDs are not stored, because no client repeats them.
@@ -85,11 +86,12 @@ func (b *paymentBook) applyPayments(payments []clearing.Payment) {
 	l.setActor(b.actor)
 	defer l.setActor(wire.Actor{})
 	requestIDPrefix := fmt.Sprintf("%s-%d-%d-", b.requestIDPrefix, l.config.ID, l.cursor)
-	for index, payment := range payments {
+	for _, payment := range payments {
 		l.applyPayment(l.getDebts(payment.Debt.Debtor).GetObligation(payment.Debt.Index), directPayment{
-			requestID: requestIDPrefix + strconv.Itoa(index), operator: b.actor.Subject,
+			requestID: requestIDPrefix + strconv.Itoa(b.paymentCount), operator: b.actor.Subject,
 			amount: payment.Amount, isSetOff: payment.IsSetOff,
 		})
+		b.paymentCount++
 	}
 }
 
