@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"regexp"
 	"testing"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -26,6 +27,7 @@ func (c *consoleTest) checkMovesAndTrades(t *testing.T) {
 	c.openRoute(t, "/trades")
 	c.waitForText(t, `(?s)<img src=x.*UNMATCHED\s+dealer\s+108\.50 \w+ on ledger 1\s+bank\s*has yet to post\s+100\.00`)
 	c.searchID(t, move.CycleId)
+	c.waitForText(t, regexp.QuoteMeta(move.SubmissionId))
 	c.clickLink(t, move.SubmissionId)
 	c.waitForText(t, `Every leg is claimed`, `move: 12\.34`)
 }
