@@ -89,6 +89,8 @@ with 100,000. No run of 93efd433 alternated with these; its figures above are fr
 
 ### Still open
 
+[The framed protocol](framed-protocol.md) took these up.
+
 - A post costs a gateway about 550 µs, and the target needs under 400. The profile is the one above.
 - At 4,000 posts/s the surviving gateways had most of the moved streams about 8 s after the kill, so the 16 s are a tail.
   Not verified: that is the SDK's back-off after a connection that the paced listener has closed.

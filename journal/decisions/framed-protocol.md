@@ -57,3 +57,34 @@ A gateway whose sleeps of 100 ms are 60 ms late for 4.5 s, while it uses under a
 because its clients would bring their load along. A client with calls in progress probes at the gateway's interval, at most every 3 s, which also limits the moves to 250 a
 second. It leaves only for a gateway that is ready and not starved. Failing `/readyz` instead would let a load balancer remove every gateway of a busy machine.
 An idle stream stays until its client's next call.
+
+## Results
+
+`cervane bench members --duration 56s` on a machine with 32 virtual cores that also ran the clients, one run for each row, with new seeds. No run of an
+older release alternated with these; its figures are in [the first journal](connected-members.md#results). "Overload" is the acknowledged rate at three times the
+offer, and "after" that of the next 14 s. Each run that ended passed its audit.
+
+| Build | Offer, posts/s | Idle | Steady: cores, p99 | Overload | After | Streams resumed |
+|---|---|---|---|---|---|---|
+| The protocol and the search delay | 20,000 | 2,177 MiB, 0.55 cores | 6.4, 938 ms | 17,760 | 7,923 | 52 s |
+| With the queues, the first rate law and reused messages | 20,000 | | about 6.2 | about 14,000 | about 12,000 | Stopped after 230 s |
+| All changes | 20,000 | 2,955 MiB, 0.47 cores | 6.2, 843 ms | 23,749 | 16,171 | 30 s |
+| The same, with the gateways pinned to 8 cores | 20,000 | 2,184 MiB, 0.50 cores | 6.3, 736 ms | 28,494 | 18,153 | 28 s |
+| All changes | 12,000 | 2,342 MiB, 0.48 cores | 4.7, 509 ms | 29,716 | 15,933 | 19 s |
+| The first build, with 100,000 members on 8 gateways for 40 s | 10,000 | 4,405 MiB, 1.17 cores | 5.4, 1,073 ms | 15,165 | 13,770 | 25 s |
+| The second build, likewise | 10,000 | 4,883 MiB, 1.16 cores | 5.5, 632 ms | 21,200 | 17,761 | 15 s |
+
+The second row's rates are four times those of one gateway. The host withheld 220 to 340 s of CPU time in the second and third rows, and under 60 s in the fourth and fifth.
+The damping, the pauses, the wait for the subscription and the workers' priority came together, so their separate gains are not known.
+
+A post costs 315 µs. Writes to members are 30% of that, distributing events 15%, reading requests 8%, and the messages to the ledgers 8 to 12%.
+
+## Still open
+
+- An overload outlasts its cause. Clients retry their backlog for 15 s, and a post then has 16 events, so the capacity is 16,000 to 18,000 posts/s, with
+  37% of the time in distributing events. The gateways stay responsive, and catch up within seconds of the last retry.
+- The benchmark kills a gateway while that backlog lasts. Resuming streams then took 55 to 60% of a gateway, nearly all of it in scanning the window's records, which are
+  large under overload. With 16,384 buckets, a member also scanned the records of 2.4 others. There are now 131,072, which should save 60% of those scans; no run has measured it.
+  The next step is an index of each member's offsets within a record.
+- With 100,000 members, the limit on open files required eight gateways instead of three.
+- A kill under steady load alone, and the scenario `slow-client-site`, were not run.

@@ -11,8 +11,9 @@ import (
 const (
 	// maxWindowBytes holds half a minute of one of 14 ledgers at 20,000 posts a second, with their settlement.
 	maxWindowBytes = 16 << 20
-	// windowBucketCount is the number of chains of links. Participants that share one cost each other only a scan.
-	windowBucketCount = 1 << 14
+	// windowBucketCount is the number of chains of links. Participants that share one scan each other's records when they
+	// resume, so it exceeds their usual number.
+	windowBucketCount = 1 << 17
 	// windowRecordBytes and windowLinkBytes are the sizes of the two structures.
 	windowRecordBytes, windowLinkBytes = 32, 16
 )
