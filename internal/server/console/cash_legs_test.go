@@ -24,6 +24,8 @@ func (c *consoleTest) checkMovesAndTrades(t *testing.T) {
 	}))
 	c.openRoute(t, "/liquidity")
 	c.waitForText(t, `bank\s+2\s+300\.00 \w+\s+12\.34\s+0\.00\s+287\.66`)
+	c.openRoute(t, "/participant?id=bank")
+	c.waitForText(t, `provider limit 300\.00`)
 	c.openRoute(t, "/trades")
 	c.waitForText(t, `(?s)<img src=x.*UNMATCHED\s+dealer\s+108\.50 \w+ on ledger 1\s+bank\s*has yet to post\s+100\.00`)
 	c.searchID(t, move.CycleId)

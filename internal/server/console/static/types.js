@@ -46,7 +46,7 @@
  * @property {string} escrowCap
  * @property {boolean} selfLocking
  * @property {boolean} suspended
- * @property {{intradayPayments?: boolean, cashReserve?: string}} [settings]
+ * @property {{intradayPayments?: boolean, cashReserve?: string, automaticMoves?: string, providerLimit?: string}} [settings]
  */
 
 /**

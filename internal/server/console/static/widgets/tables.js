@@ -144,10 +144,13 @@ export function createObligationTable(response) {
 
 /** Returns undefined for an account with the default settings. @param {Account} account */
 export function describeSettings({ledger, settings}) {
-  const {intradayPayments, cashReserve = '0'} = settings ?? {};
+  const {intradayPayments, cashReserve = '0', automaticMoves, providerLimit = '0'} = settings ?? {};
   return [
     intradayPayments && 'intraday payments',
     cashReserve !== '0' && `cash reserve ${formatMoney(ledger, cashReserve)}`,
+    automaticMoves === 'AUTOMATIC_MOVES_ALWAYS' && 'automatic moves',
+    automaticMoves === 'AUTOMATIC_MOVES_AT_CLOSE' && 'automatic moves at the close',
+    providerLimit !== '0' && `provider limit ${formatMoney(ledger, providerLimit)}`,
   ].filter(Boolean).join(', ') || undefined;
 }
 
