@@ -36,6 +36,7 @@
 - [A file is read as meant, or refused](file-meaning.md)
 - [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
 - [Applying and linking on several goroutines](finder-stages.md)
+- [What a finder loads, and how it starts](finder-start.md)
 - [A finder's takeover under load](finder-takeover.md)
 - [Flat events, the relay and two thin SDKs](flat-events.md)
 - [A framed protocol for members' calls](framed-protocol.md)
@@ -77,11 +78,13 @@
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
 - [Permissions and a second operator](permissions-and-approvals.md)
+- [The planning goroutine at 420,000 postings a second](planning-goroutine.md)
 - [Hints of admitted posts](post-hints.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)
 - [When a replica is ready](readiness.md)
 - [Repeating the writes that a restore undoes](reapplied-writes.md)
 - [Relays around a cut link](relays.md)
+- [Netting the debts of a value date](released-debts.md)
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)

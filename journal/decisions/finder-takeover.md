@@ -37,6 +37,8 @@ In 13 runs with the shorter lease there were 13 takeovers, none of them false. O
   sweeps falls further behind with each step.
 - Requiring a sweep while the estimates warmed up left the first searches at their long limit, and gained nothing.
 
-## Not built
+## A killed holder
 
-A refused connection to the holder would reveal a kill about 300 ms sooner, but not a power loss.
+A standby now watches its connection to the holder. If that ends and the address then refuses a new one, the process has exited. The standby releases the lease in the holder's name and
+acquires it in the same batch, and shortens its lag to the time since the exit, plus 50 ms. Only the end of a working connection starts the probe, so a cut link cannot make two finders take the lease from each other in turn.
+A power loss, a pause or a cut link still waits for the lease.

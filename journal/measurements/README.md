@@ -28,6 +28,7 @@
 - [Power loss, partitions and a destroyed machine](separate-machines.md)
 - [Submitted cycles on 1, 2 and 4 shards](shard-scaling.md)
 - [Stalls of a large ledger](snapshot-stalls.md)
+- [Why `sparse` degrades after 30 seconds](sparse-limits.md)
 - [Streams and retries at several hundred thousand postings a second](stream-scaling.md)
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
 - [Generating and timing traffic with unequal amounts](unequal-workloads.md)
