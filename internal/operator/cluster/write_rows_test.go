@@ -250,7 +250,8 @@ var exemptKinds = map[string][]string{
 	"it is a request ID, which the gateway's tests of members repeat": {
 		"RegistryCommand.finish_call", "RegistryCommand.call_key",
 	},
-	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
+	"carries the kinds of Write":                   {"PostObligations", "WriteBatch", "WriteStream"},
+	"it only sets the pace of a ledger's own work": {"LedgerCommand.release_due"},
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
 		"LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.completion",
