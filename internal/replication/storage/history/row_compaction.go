@@ -41,7 +41,7 @@ func (h *History) flushRows(frozen *rowMemtable, horizonMS int64, checkpoint *Ch
 	var written []*rowRun
 	if len(frozen.slots) > 0 {
 		written, err = writeRowRun(h.files, &rowRunJob{
-			source:       rowMerger{newSlotIterator(slices.Clone(frozen.slots), frozen.values)},
+			source:       rowMerger{frozen.newIterator(sortSlots(slices.Clone(frozen.slots)))},
 			indexedCount: frozen.lastSlots.GetCount(), horizonMS: horizonMS, appendBlock: h.getBlockEncoder(),
 		})
 		if err != nil {

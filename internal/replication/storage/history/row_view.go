@@ -106,7 +106,7 @@ func (v *rowView) GetRow(key machine.RowKey) (found machine.Row, err error) {
 	v.history.mutex.RLock()
 	for _, captured := range v.memtables {
 		if slots := captured.source.findSlots(key, len(captured.slots)); slots != nil {
-			sources = append(sources, newSlotIterator(slots, captured.values))
+			sources = append(sources, captured.newIterator(sortSlots(slots)))
 		}
 	}
 	v.history.mutex.RUnlock()
@@ -118,12 +118,12 @@ func (v *rowView) GetRow(key machine.RowKey) (found machine.Row, err error) {
 }
 
 func (v *rowView) ScanRows(first, last machine.RowKey, visit func(*machine.Row) bool) error {
-	sources := slices.Grow(rowMerger(nil), len(v.runs)+len(v.memtables))
+	sources := slices.Grow(rowMerger(nil), len(v.runs)+2*len(v.memtables))
 	for _, run := range v.runs {
 		sources = append(sources, run.newIterator(first))
 	}
 	for _, captured := range v.memtables {
-		sources = append(sources, newSlotIterator(captured.selectSlots(first, last), captured.values))
+		sources = append(sources, captured.source.listScanSources(captured.rowVersions, first, last)...)
 	}
 	return v.visitExisting(sources, last, visit)
 }

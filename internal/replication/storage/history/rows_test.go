@@ -107,3 +107,22 @@ func TestExpiredRowsLeaveTheDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestSortedMemtableServesEarlierAndLaterViews(t *testing.T) {
+	t.Parallel()
+	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20})
+	actual, expected, random := history.GetRows(), memory.NewHistory().GetRows(), rand.New(rand.NewPCG(3, 4))
+	var actualViews, expectedViews []machine.RowView
+	for index := range 200 {
+		rows := []machine.Row{{Key: drawRowKey(random), Value: make([]byte, index%4)}, {Key: machine.RowKey{Low: 1}, Value: []byte{byte(index)}}}
+		actual.PutRows(rows)
+		expected.PutRows(rows)
+		actualViews, expectedViews = append(actualViews, actual.CaptureRows()), append(expectedViews, expected.CaptureRows())
+		earlier := random.IntN(index + 1)
+		compareRows(t, random, actual, expected)
+		compareRows(t, random, actualViews[earlier], expectedViews[earlier])
+	}
+	if history.rows.memtables[0].sorted.Load() == nil {
+		t.Errorf("the memtable has no sorted slots after 400 scans, expected some")
+	}
+}

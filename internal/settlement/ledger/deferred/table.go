@@ -151,14 +151,10 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 	taken := removalPool.Get().(*removal)
 	defer removalPool.Put(taken)
 	taken.obligations, taken.values, taken.shares = taken.obligations[:0], taken.values[:0], taken.shares[:0]
-	first, last := buildRecordKey(t.next), buildRecordKey(position{dueAtMS: maxDueAtMS, sequence: math.MaxUint64})
-	t.next = position{dueAtMS: timeMS + 1}
-	_ = t.rows.ScanRows(first, last, func(row *machine.Row) bool {
-		switch {
-		case row.ExpiryMS > timeMS:
-			t.next = position{dueAtMS: row.ExpiryMS}
-			return false
-		case len(taken.obligations) == maxCount:
+	first, notDue := t.next, position{dueAtMS: timeMS + 1}
+	t.next = notDue
+	_ = t.rows.ScanRows(buildRecordKey(first), buildRecordKey(position{timeMS, math.MaxUint64}), func(row *machine.Row) bool {
+		if len(taken.obligations) == maxCount {
 			t.next = position{dueAtMS: row.ExpiryMS, sequence: row.Key.Low}
 			return false
 		}
@@ -168,10 +164,17 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 		taken.shares = append(taken.shares, describeShare(&added.Obligation))
 		return err == nil
 	})
-	if err == nil {
-		t.rows.ExpireRows(min(t.next.dueAtMS, timeMS+1))
-		t.changeTotals(taken.shares, -1)
-		release(taken.obligations)
+	if err != nil {
+		return err
 	}
-	return err
+	t.rows.ExpireRows(t.next.dueAtMS)
+	if t.next == notDue {
+		_ = t.rows.ScanRows(buildRecordKey(notDue), buildRecordKey(position{maxDueAtMS, math.MaxUint64}), func(row *machine.Row) bool {
+			t.next = position{dueAtMS: row.ExpiryMS}
+			return false
+		})
+	}
+	t.changeTotals(taken.shares, -1)
+	release(taken.obligations)
+	return nil
 }
