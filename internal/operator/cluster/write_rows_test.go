@@ -246,6 +246,7 @@ var writeRows = []writeRow{
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
 var exemptKinds = map[string][]string{
 	"a gateway derives it from the schedule":                        {"DayCommand.store_time_zone"},
+	"it has no request ID; moved_days_test.go restores it":          {"DayCommand.mark_moved"},
 	"it concerns one gap in the time of the cluster that logged it": {"ConfirmTime", "DayCommand.confirm_time"},
 	"it is a request ID, which the gateway's tests of members repeat": {
 		"RegistryCommand.finish_call", "RegistryCommand.call_key",
