@@ -17,7 +17,7 @@
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
 - [A confirmation stores bounds](confirmed-debts.md)
-- [Serving every member at once](connected-members.md) (known issue)
+- [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
 - [Continuous backups, and the end of `reapply`](continuous-backup.md)
@@ -39,7 +39,7 @@
 - [What a finder loads, and how it starts](finder-start.md)
 - [A finder's takeover under load](finder-takeover.md)
 - [Flat events, the relay and two thin SDKs](flat-events.md)
-- [A framed protocol for members' calls](framed-protocol.md)
+- [A framed protocol for members' calls](framed-protocol.md) (known issue)
 - [Funding advice](funding-advice.md)
 - [The gateway's data path](gateway-data-path.md)
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
@@ -108,5 +108,6 @@
 - [A member's tokens are revoked by epoch](token-epochs.md) (known issue)
 - [Trades settle payment versus payment](trades.md)
 - [Used IDs, new attempts and write-offs](used-ids.md)
+- [A ledger backed by a vault](vault.md)
 - [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
 - [The shape of generated traffic](workload-shape.md)

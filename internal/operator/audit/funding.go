@@ -12,6 +12,9 @@ type fundingState struct {
 	PendingWithdrawals map[string]int64
 	// Threshold is 0 without one, and until a truncated history shows it.
 	Threshold int64
+	// ChainSequence is that of the last event of the ledger's vault.
+	IsBacked      bool
+	ChainSequence uint64
 }
 
 // fundingBatch is what those checks keep within a batch.
@@ -19,6 +22,8 @@ type fundingBatch struct {
 	// transfer is the last one, unless a withdrawal's event has followed it. Its strings alias the batch.
 	transfer write
 	isReturn bool
+	// credit is the last transfer from the issuer of a backed ledger, until its deposit follows it.
+	credit write
 	// unapproved describes the last operator's write above the threshold, until an approval follows it.
 	unapproved, unapprovedOperator string
 }
@@ -29,6 +34,7 @@ func (s *fundingState) isLarge(amount int64) bool { return s.Threshold != 0 && a
 
 func (l *ledgerAudit) observeFundingTransfer(event *pb.TransferEvent, actor *pb.Actor) {
 	l.requireNoOpenReturn()
+	l.observeBackedTransfer(event)
 	l.fundingBatch.transfer, l.fundingBatch.isReturn = getTransferWrite(event), event.IsReturn
 	if l.funding.isLarge(event.Amount) {
 		l.requireApproval("the "+getTransferWrite(event).String(), actor)
@@ -61,6 +67,7 @@ func (l *ledgerAudit) requireNoOpenReturn() {
 func (l *ledgerAudit) finishFundingBatch() {
 	l.requireNoOpenReturn()
 	l.requireNoUnapprovedWrite()
+	l.requireNoUnbackedCredit()
 	l.fundingBatch = fundingBatch{}
 }
 
@@ -74,6 +81,10 @@ func (l *ledgerAudit) observeFundingEvent(event *pb.LedgerEvent) {
 			l.requireApproval("a higher threshold", event.Actor)
 		}
 		l.funding.Threshold = kind.ApprovalThreshold
+	case *pb.LedgerEvent_VaultId:
+		l.funding.IsBacked = true
+	case *pb.LedgerEvent_Chain:
+		l.observeChainEvent(kind.Chain)
 	case *pb.LedgerEvent_Approval:
 		if kind.Approval.State == pb.ApprovalApproved && event.Actor.GetSubject() != l.fundingBatch.unapprovedOperator {
 			l.fundingBatch.unapproved = ""

@@ -47,6 +47,11 @@ func TestWithdrawalsAndApprovalsAreChecked(t *testing.T) {
 		approval := &pb.Approval{State: pb.ApprovalApproved}
 		return &pb.LedgerEvent{Actor: newOperatorActor(name), Kind: &pb.LedgerEvent_Approval{Approval: approval}}
 	}
+	bind := batch{{Kind: &pb.LedgerEvent_VaultId{VaultId: "vault"}}}
+	credit := func(sequence uint64, amount, deposit int64) batch {
+		event := &pb.ChainEvent{Sequence: sequence, Participant: "bob", Deposit: deposit}
+		return batch{newTransfer(issuer, "bob", amount, false), {Kind: &pb.LedgerEvent_Chain{Chain: event}}}
+	}
 	// The final state has no threshold.
 	withThreshold := func(events ...*pb.LedgerEvent) []batch {
 		return []batch{{setThreshold(3)}, events, {setThreshold(0), approveAs("pavel")}}
@@ -55,17 +60,21 @@ func TestWithdrawalsAndApprovalsAreChecked(t *testing.T) {
 		batches       []batch
 		expectedCheck string
 	}{
-		"voided":                  {[]batch{request(), void(5)}, ""},
-		"confirmed":               {[]batch{request(), confirmation}, ""},
-		"returned after a payout": {[]batch{request(), confirmation, void(5)}, "balances"},
-		"returned with more":      {[]batch{request(), void(6)}, "balances"},
-		"returned, not voided":    {[]batch{request(), void(5)[:1], confirmation}, "balances"},
-		"voided, not returned":    {[]batch{request(), void(5)[1:]}, "balances"},
-		"pending without funds":   {[]batch{request()[1:], confirmation}, "balances"},
-		"approved deposit":        {withThreshold(newTransfer(issuer, "bob", 4, false), approveAs("pavel")), ""},
-		"unapproved deposit":      {withThreshold(newTransfer(issuer, "bob", 4, false)), "balances"},
-		"self-approved deposit":   {withThreshold(newTransfer(issuer, "bob", 4, false), approveAs("olga")), "balances"},
-		"unapproved threshold":    {withThreshold(setThreshold(4)), "balances"},
+		"voided":                   {[]batch{request(), void(5)}, ""},
+		"confirmed":                {[]batch{request(), confirmation}, ""},
+		"returned after a payout":  {[]batch{request(), confirmation, void(5)}, "balances"},
+		"returned with more":       {[]batch{request(), void(6)}, "balances"},
+		"returned, not voided":     {[]batch{request(), void(5)[:1], confirmation}, "balances"},
+		"voided, not returned":     {[]batch{request(), void(5)[1:]}, "balances"},
+		"pending without funds":    {[]batch{request()[1:], confirmation}, "balances"},
+		"backed credits":           {[]batch{bind, credit(1, 4, 4), credit(2, 6, 6)}, ""},
+		"unbacked credit":          {[]batch{bind, credit(1, 4, 4)[:1]}, "balances"},
+		"credit above its deposit": {[]batch{bind, credit(1, 6, 4)}, "balances"},
+		"repeated chain event":     {[]batch{bind, credit(1, 4, 4), credit(1, 6, 6)}, "balances"},
+		"approved deposit":         {withThreshold(newTransfer(issuer, "bob", 4, false), approveAs("pavel")), ""},
+		"unapproved deposit":       {withThreshold(newTransfer(issuer, "bob", 4, false)), "balances"},
+		"self-approved deposit":    {withThreshold(newTransfer(issuer, "bob", 4, false), approveAs("olga")), "balances"},
+		"unapproved threshold":     {withThreshold(setThreshold(4)), "balances"},
 	} {
 		h := newTestHistory()
 		// A deposit may have the ID and the amount of a return.

@@ -288,6 +288,9 @@ var exemptKinds = map[string][]string{
 		"SetApprovalThreshold", "Write.set_approval_threshold", "LedgerCommand.set_approval_threshold",
 		"DecideApproval", "Write.decide_approval", "LedgerCommand.decide_approval",
 	},
+	"a vault would stop the other rows; the tests of the module evm repeat them under faults": {
+		"BindVault", "AttestEvents", "LedgerCommand.bind_vault", "LedgerCommand.attest",
+	},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

@@ -234,6 +234,8 @@ const (
 	VersionPendingWithdrawals = 7
 	// VersionApprovals: an operator's write above a ledger's threshold awaits a second operator.
 	VersionApprovals = 7
+	// VersionVaults: a ledger applies pb.BindVaultRequest and pb.AttestCommand.
+	VersionVaults = 7
 )
 
 // VersionCashLegs: a leg may have a purpose in place of obligations, a ledger keeps trades, and a shard takes a trade's

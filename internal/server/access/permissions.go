@@ -32,7 +32,7 @@ var participantMethods = map[string]auth.Permissions{
 	"GetAccount": permissionRead, "ListAccounts": permissionRead, "WatchAccount": permissionRead,
 	"GetObligation": permissionRead, "ListObligations": permissionRead, "WatchObligation": permissionRead,
 	"GetCycle": permissionRead, "ListCycles": permissionRead, "WatchCycle": permissionRead,
-	"GetWithdrawal": permissionRead, "ListWithdrawals": permissionRead,
+	"GetBacking": permissionRead, "GetWithdrawal": permissionRead, "ListWithdrawals": permissionRead,
 	"GetStatement": permissionRead, "GetDayStatement": permissionRead, "ListDays": permissionRead,
 	"ListPayments": permissionRead, "ListPositions": permissionRead, "ListOpenLegs": permissionRead,
 	"ExplainObligation": permissionRead, "GetFundingAdvice": permissionRead, "ListOperatorActions": permissionRead,
@@ -79,7 +79,7 @@ var selfCheckedReads = map[string]bool{
 // added read-only method.
 func NeedsResponseCheck(method string) bool { return !selfCheckedReads[method] && IsReadOnly(method) }
 
-// SeesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes.
+// SeesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes but AttestEvents.
 func (c *Caller) SeesEverything() bool {
 	return c.IsOperator() || c.Claims.Scope == auth.ScopeAuditor
 }
@@ -95,6 +95,12 @@ func (c *Caller) AuthorizeMethod(method string) *pb.Error {
 	permissions, isAllowedScope := participantMethods[method]
 	if !isAllowedScope && IsReadOnly(method) {
 		permissions, isAllowedScope = permissionRead, c.SeesEverything()
+	} else if method == "AttestEvents" {
+		// An attestor must not be able to act for members, so it has an auditor's token. The ledger checks its name.
+		if c.Claims.Scope == auth.ScopeAuditor {
+			return nil
+		}
+		return pb.NewError(apierror.PermissionDenied, "method=%q needs an auditor's token, not one with scope=%s", method, c.Claims.Scope)
 	} else if !isAllowedScope {
 		permissions, isAllowedScope = cmp.Or(operatorMethods[method], permissionAdmin), c.IsOperator()
 	}

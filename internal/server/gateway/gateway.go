@@ -130,7 +130,8 @@ func New(config Config) (*Gateway, error) {
 	registerer := prometheus.WrapRegistererWithPrefix("cervane_gateway_", config.Registerer)
 	hasRefundGuard := func() bool { return config.GetSettings().RefundGuard || config.FaultInjector == nil }
 	groups := groupclient.NewCluster(groupclient.Config{
-		Ledgers: config.Ledgers, Shards: config.Shards,
+		ClusterID: config.Cluster.ID,
+		Ledgers:   config.Ledgers, Shards: config.Shards,
 		GetSettings: config.GetSettings, GetFileSettings: config.GetFileSettings,
 		ReadLedgerCount: config.ReadLedgerCount, GetLedgerClient: config.GetLedgerClient,
 	})

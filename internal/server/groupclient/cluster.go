@@ -13,6 +13,8 @@ import (
 
 // Config lists the groups of a cluster.
 type Config struct {
+	// ClusterID changes with a restore.
+	ClusterID string
 	// Ledgers and Shards are the groups that are in service now, indexed by number - 1.
 	Ledgers, Shards []*replica.Client
 	// GetSettings returns the cluster's stored settings, which may change.
@@ -130,4 +132,15 @@ func (c *Cluster) DescribeLedger(ledger *Ledger) *pb.LedgerDescription {
 		DecimalPlaces: uint32(settings.Decimals),
 		CommitDelayMs: settings.CommitDelay.Milliseconds(),
 	}
+}
+
+// GetClusterID returns Config.ClusterID.
+func (c *Cluster) GetClusterID() string { return c.config.ClusterID }
+
+// RequireLogArchive returns an error if the cluster has none.
+func (c *Cluster) RequireLogArchive() *pb.Error {
+	if c.config.GetSettings().ArchiveCount == 0 {
+		return pb.NewError(apierror.InvalidArgument, "archive_count=0, but a vault pays only what a log archive has stored")
+	}
+	return nil
 }

@@ -68,6 +68,7 @@ func encodeFullBatch() []byte {
 		})),
 	})
 	encoder.AddPaused(true)
+	encoder.AddEvent(1, 1, pb.Encode(&pb.LedgerEvent{Kind: &pb.LedgerEvent_VaultId{VaultId: "vault"}}))
 	encoder.AddEvent(1, 1, pb.Encode(&pb.LedgerEvent{Kind: &pb.LedgerEvent_ApprovalThreshold{ApprovalThreshold: 1}}))
 	return encoder.GetBatch()
 }

@@ -94,7 +94,7 @@ func (l *Ledger) reportPendingApproval(approval *pb.Approval) *pb.LedgerResult {
 // newDelegationError refuses a token that another token has issued, because one person could hold both.
 func newDelegationError(action string) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"only an operator's token that is signed with the cluster's files can %s, not one that another token has issued", action)
+		"only a token that is signed with the cluster's files can %s, not one that another token has issued", action)
 }
 
 func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerResult {

@@ -3,7 +3,9 @@ package ledger
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -61,15 +63,22 @@ func (l *Ledger) describeLargeWrite(command *pb.LedgerCommand) *pb.Approval {
 				WriteId: decision.Id, Details: decision.Note,
 			}
 		}
+	case *pb.LedgerCommand_BindVault:
+		vault := kind.BindVault.Vault
+		requestID = kind.BindVault.RequestId
+		approval = &pb.Approval{
+			Kind: pb.ActionKind_ACTION_KIND_BIND_VAULT, WriteId: requestID,
+			Details: fmt.Sprintf("vault=%.128q attestors=%.128q", vault.GetId(), strings.Join(vault.GetAttestors(), ",")),
+		}
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		change := kind.SetApprovalThreshold
 		requestID = change.RequestId
 		approval = &pb.Approval{Kind: pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, Amount: change.Amount, WriteId: requestID}
 	}
 	isRemoval := approval.GetKind() == pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD && approval.Amount == 0
-	// This ledger cannot value the second side of a trade, so every trade counts as large.
-	isTrade := approval.GetKind() == pb.ActionKind_ACTION_KIND_TRADE
-	if approval.GetAmount() <= l.approvalThreshold && !isRemoval && !isTrade {
+	// This ledger cannot value the second side of a trade, or what attestors can issue, so those count as large.
+	isUnvalued := approval.GetKind() == pb.ActionKind_ACTION_KIND_TRADE || approval.GetKind() == pb.ActionKind_ACTION_KIND_BIND_VAULT
+	if approval.GetAmount() <= l.approvalThreshold && !isRemoval && !isUnvalued {
 		return nil
 	}
 	key := machine.NewIDKey(idRequest, owner, requestID)

@@ -23,6 +23,10 @@ func (l *Ledger) isAllowed(caller machine.Role, kind any) bool {
 	case writeBatch:
 		// The admin repeats the writes that a restore has undone.
 		return isGateway || caller == machine.RoleAdmin && l.version >= machine.VersionAdminWrites
+	case *pb.LedgerCommand_BindVault:
+		return l.actor.IsOperator() && l.version >= machine.VersionVaults
+	case *pb.LedgerCommand_Attest:
+		return isGateway && l.version >= machine.VersionVaults
 	case *pb.LedgerCommand_DecideWithdrawal:
 		return l.actor.IsOperator() && l.version >= machine.VersionPendingWithdrawals
 	case *pb.LedgerCommand_DecideApproval, *pb.LedgerCommand_SetApprovalThreshold:

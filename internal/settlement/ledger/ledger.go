@@ -86,7 +86,10 @@ type Ledger struct {
 	// approvalThreshold is that of pb.LedgerStatus. approvals is keyed by pb.Approval.id.
 	approvalThreshold int64
 	approvals         pending.Table[pb.PendingApproval]
-	cashLegs          cashLegState
+	// backing is nil unless the ledger has a vault. A command replaces it before it modifies it.
+	backing  *pb.Backing
+	payouts  payoutTable
+	cashLegs cashLegState
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
 
@@ -297,6 +300,11 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_DecideApproval:
 		return l.applyOnce(swap.Issuer, kind.DecideApproval.RequestId, command,
 			func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
+	case *pb.LedgerCommand_BindVault:
+		return l.applyOnce(swap.Issuer, kind.BindVault.RequestId, command,
+			func() *pb.LedgerResult { return l.bindVault(kind.BindVault.Vault) })
+	case *pb.LedgerCommand_Attest:
+		return l.attestEvents(kind.Attest)
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
 			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })

@@ -54,6 +54,10 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	for _, withdrawal := range header.PendingWithdrawals {
 		l.withdrawals.addWithdrawal(withdrawal)
 	}
+	l.backing = header.Backing
+	for _, payout := range header.Payouts {
+		l.payouts.storePayout(payout)
+	}
 	for _, stored := range header.PendingApprovals {
 		l.approvals.AddItem(stored.Approval.GetId(), stored.Approval.GetRequestedAtMs(), stored)
 	}

@@ -91,6 +91,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.checkDeposits(kind.Deposits, result)
 	case *pb.LedgerQuery_Withdrawals:
 		step = l.listWithdrawals(kind.Withdrawals, result)
+	case *pb.LedgerQuery_Backing:
+		err = l.readBacking(kind.Backing, result)
 	case *pb.LedgerQuery_Approvals:
 		l.listApprovals(kind.Approvals, result)
 	case *pb.LedgerQuery_MemberNotes:
@@ -150,6 +152,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		PendingWithdrawalCount:    uint64(l.withdrawals.GetCount()),
 		PendingWithdrawalTotal:    l.withdrawals.total,
 		PendingApprovalCount:      uint64(l.approvals.GetCount()),
+		VaultId:                   l.backing.GetVault().GetId(),
 		ApprovalThreshold:         l.approvalThreshold,
 		AwaitsControls:            l.isAwaitingControls(),
 		BalanceTotal:              l.accounts.GetTotals().Balance,

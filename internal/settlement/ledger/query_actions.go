@@ -107,6 +107,8 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 		action.Kind, action.Amount = approvalActionKinds[approval.State], approval.Amount
 		action.Details = fmt.Sprintf("approval_id=%s kind=%s participant=%q id=%q",
 			approval.Id, strings.TrimPrefix(approval.Kind.String(), "ACTION_KIND_"), approval.Participant, approval.WriteId)
+	case *pb.LedgerEvent_VaultId:
+		action.Kind, action.Details = pb.ActionKind_ACTION_KIND_BIND_VAULT, kind.VaultId
 	case *pb.LedgerEvent_ApprovalThreshold:
 		action.Kind, action.Amount = pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, kind.ApprovalThreshold
 	case *pb.LedgerEvent_Paused:

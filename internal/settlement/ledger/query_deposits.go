@@ -10,6 +10,9 @@ import (
 func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryResult) historyStep {
 	ledgerID, pauseError := l.config.ID, l.checkPaymentsAllowed().GetError()
 	supply := l.getFreeSupply()
+	if l.backing != nil {
+		pauseError = l.checkBackedTransfer(&pb.TransferCommand{Payer: swap.Issuer}).Error
+	}
 	return func(history machine.HistoryReader) error {
 		earlierDigests := map[string]uint64{}
 		for _, deposit := range query.Deposits {

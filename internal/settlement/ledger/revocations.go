@@ -34,11 +34,15 @@ func (l *Ledger) checkUnreadRemovals(write *wire.Write, readSequence uint64) *pb
 	var command pb.LedgerCommand
 	// The execution reports a malformed command.
 	_ = command.UnmarshalVT(write.Command)
-	for _, name := range [...]string{
+	names := []string{
 		write.Post.Debtor, write.Post.Creditor,
 		command.GetPostTrade().GetParty(), command.GetPostTrade().GetCounterparty(),
 		command.GetTransfer().GetPayee(), command.GetConfigureAccount().GetParticipant(),
-	} {
+	}
+	for _, event := range command.GetAttest().GetEvents() {
+		names = append(names, event.Participant)
+	}
+	for _, name := range names {
 		if command.Rejection == nil && l.revocations.IsRemovedAfter(name, readSequence) {
 			return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"participant=%q has just been removed on ledger=%d; repeat the write", name, l.config.ID)

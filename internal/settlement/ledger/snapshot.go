@@ -93,6 +93,8 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		MaxLeadMs:               l.retention.maxLeadMS,
 		Days:                    l.days,
 		PendingWithdrawals:      l.withdrawals.ListItems(),
+		Backing:                 l.backing,
+		Payouts:                 l.payouts.all.ListItems(),
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

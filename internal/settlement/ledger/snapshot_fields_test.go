@@ -41,6 +41,7 @@ var unstoredFields = []string{
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
+	"payoutTable.unpaid", "Table[github.com/cervane/cervane/proto/cervane/v1.Payout].positions",
 	"withdrawalTable.total", "withdrawalTable.counts",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",

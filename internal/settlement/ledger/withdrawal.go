@@ -57,6 +57,9 @@ func (l *Ledger) getFreeSupply() int64 {
 
 // applyTransfer is transferFunds, after which a withdrawal with a beneficiary is pending.
 func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
+	if rejection := l.checkBackedTransfer(command); rejection != nil {
+		return rejection
+	}
 	if command.Beneficiary == "" || command.Payee != swap.Issuer || l.version < machine.VersionPendingWithdrawals {
 		return l.transferFunds(command)
 	}
@@ -75,8 +78,14 @@ func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
 			Ledger: l.config.ID, Participant: command.Payer, Id: command.RequestId, Amount: command.Amount,
 			Beneficiary: command.Beneficiary, Reference: command.Reference, State: pb.WithdrawalPending, RequestedAtMs: l.timeMS,
 		}
+		if l.backing != nil {
+			l.orderWithdrawalPayout(result.Withdrawal)
+		}
 		l.withdrawals.addWithdrawal(result.Withdrawal)
 		l.emitWithdrawal(result.Withdrawal)
+		if l.isPaidOut(result.Withdrawal) {
+			result.Withdrawal = l.endWithdrawal(result.Withdrawal, pb.WithdrawalConfirmed, "", "")
+		}
 	}
 	return result
 }
@@ -85,6 +94,10 @@ func (l *Ledger) decideWithdrawal(command *pb.DecideWithdrawalRequest) *pb.Ledge
 	if command.State != pb.WithdrawalConfirmed && command.State != pb.WithdrawalVoided {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "state=%s, expected %s or %s",
 			command.State, pb.WithdrawalConfirmed, pb.WithdrawalVoided)
+	}
+	if l.backing != nil {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"ledger=%d has a vault, which may pay a withdrawal at any time, so no operator decides it", l.config.ID)
 	}
 	// After a loss of data, an earlier decision may be missing.
 	if rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Participant)); rejection != nil {
@@ -101,18 +114,24 @@ func (l *Ledger) decideWithdrawal(command *pb.DecideWithdrawalRequest) *pb.Ledge
 		return newRejection(pb.ErrorCode_ERROR_CODE_ALREADY_DECIDED, "operator=%q has set state=%s for id=%q of participant=%q",
 			withdrawal.Operator, withdrawal.State, command.Id, command.Participant)
 	}
+	decided := l.endWithdrawal(withdrawal, command.State, l.describeActor().Subject, command.Note)
+	return &pb.LedgerResult{Withdrawal: decided, Account: l.describeAccount(l.accounts.FindNumber(decided.Participant))}
+}
+
+// endWithdrawal confirms or voids a pending withdrawal, and returns its new state.
+func (l *Ledger) endWithdrawal(withdrawal *pb.Withdrawal, state pb.WithdrawalState, operator, note string) *pb.Withdrawal {
 	l.withdrawals.removeWithdrawal(withdrawal)
 	decided, member := proto.CloneOf(withdrawal), l.accounts.FindNumber(withdrawal.Participant)
-	decided.State, decided.DecidedAtMs, decided.Note = command.State, l.timeMS, command.Note
-	decided.Operator = l.describeActor().Subject
-	if command.State == pb.WithdrawalVoided {
+	decided.State, decided.DecidedAtMs, decided.Note = state, l.timeMS, note
+	decided.Operator = operator
+	if state == pb.WithdrawalVoided {
 		l.moveFunds(transfer{
 			requestID: decided.Id, payer: l.accounts.FindNumber(swap.Issuer), payee: member, amount: decided.Amount, isReturn: true,
 		})
 	}
 	l.storeMessage(l.buildKey(keyWithdrawal, decided.Participant, decided.Id), decided)
 	l.emitWithdrawal(decided)
-	return &pb.LedgerResult{Withdrawal: decided, Account: l.describeAccount(member)}
+	return decided
 }
 
 // findWithdrawal returns nil unless the withdrawal is pending or retained.

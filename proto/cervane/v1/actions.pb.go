@@ -64,6 +64,7 @@ const (
 	ActionKind_ACTION_KIND_APPROVE                ActionKind = 28
 	ActionKind_ACTION_KIND_REJECT                 ActionKind = 29
 	ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD ActionKind = 30
+	ActionKind_ACTION_KIND_BIND_VAULT             ActionKind = 31
 	ActionKind_ACTION_KIND_CONFIRM                ActionKind = 40
 	// Posts or cancels a trade in the name of a party. The amount is that of the side on this ledger.
 	ActionKind_ACTION_KIND_TRADE ActionKind = 50
@@ -103,6 +104,7 @@ var (
 		28: "ACTION_KIND_APPROVE",
 		29: "ACTION_KIND_REJECT",
 		30: "ACTION_KIND_SET_APPROVAL_THRESHOLD",
+		31: "ACTION_KIND_BIND_VAULT",
 		40: "ACTION_KIND_CONFIRM",
 		50: "ACTION_KIND_TRADE",
 	}
@@ -138,6 +140,7 @@ var (
 		"ACTION_KIND_APPROVE":                28,
 		"ACTION_KIND_REJECT":                 29,
 		"ACTION_KIND_SET_APPROVAL_THRESHOLD": 30,
+		"ACTION_KIND_BIND_VAULT":             31,
 		"ACTION_KIND_CONFIRM":                40,
 		"ACTION_KIND_TRADE":                  50,
 	}
@@ -645,7 +648,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\x85\a\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xa1\a\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -679,7 +682,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x1cACTION_KIND_REQUEST_APPROVAL\x10\x1b\x12\x17\n" +
 	"\x13ACTION_KIND_APPROVE\x10\x1c\x12\x16\n" +
 	"\x12ACTION_KIND_REJECT\x10\x1d\x12&\n" +
-	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1e\x12\x17\n" +
+	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1e\x12\x1a\n" +
+	"\x16ACTION_KIND_BIND_VAULT\x10\x1f\x12\x17\n" +
 	"\x13ACTION_KIND_CONFIRM\x10(\x12\x15\n" +
 	"\x11ACTION_KIND_TRADE\x102B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +

@@ -6498,7 +6498,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x1ccervane/v1/flat_events.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x18cervane/v1/backing.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x1ccervane/v1/flat_events.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -7020,7 +7020,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb81\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xf53\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -7040,7 +7040,12 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0fListWithdrawals\x12\".cervane.v1.ListWithdrawalsRequest\x1a#.cervane.v1.ListWithdrawalsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\x14SetApprovalThreshold\x12'.cervane.v1.SetApprovalThresholdRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Q\n" +
 	"\x0eDecideApproval\x12!.cervane.v1.DecideApprovalRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Y\n" +
-	"\rListApprovals\x12 .cervane.v1.ListApprovalsRequest\x1a!.cervane.v1.ListApprovalsResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\rListApprovals\x12 .cervane.v1.ListApprovalsRequest\x1a!.cervane.v1.ListApprovalsResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\tBindVault\x12\x1c.cervane.v1.BindVaultRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12V\n" +
+	"\fAttestEvents\x12\x1f.cervane.v1.AttestEventsRequest\x1a .cervane.v1.AttestEventsResponse\"\x03\x90\x02\x02\x12E\n" +
+	"\n" +
+	"GetBacking\x12\x1d.cervane.v1.GetBackingRequest\x1a\x13.cervane.v1.Backing\"\x03\x90\x02\x01\x12S\n" +
+	"\vListPayouts\x12\x1e.cervane.v1.ListPayoutsRequest\x1a\x1f.cervane.v1.ListPayoutsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"WriteBatch\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vWriteStream\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse(\x010\x01\x12A\n" +
@@ -7258,24 +7263,31 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*GetWithdrawalRequest)(nil),           // 129: cervane.v1.GetWithdrawalRequest
 	(*ListWithdrawalsRequest)(nil),         // 130: cervane.v1.ListWithdrawalsRequest
 	(*ListApprovalsRequest)(nil),           // 131: cervane.v1.ListApprovalsRequest
-	(*MoveFundsRequest)(nil),               // 132: cervane.v1.MoveFundsRequest
-	(*GetLiquidityRequest)(nil),            // 133: cervane.v1.GetLiquidityRequest
-	(*TradeKey)(nil),                       // 134: cervane.v1.TradeKey
-	(*ListTradesRequest)(nil),              // 135: cervane.v1.ListTradesRequest
-	(*GetFundingAdviceRequest)(nil),        // 136: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 137: cervane.v1.ListOperatorActionsRequest
-	(*GetClosePreviewRequest)(nil),         // 138: cervane.v1.GetClosePreviewRequest
-	(*SetCloseScheduleRequest)(nil),        // 139: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 140: cervane.v1.ConfirmTimeRequest
-	(*ListWithdrawalsResponse)(nil),        // 141: cervane.v1.ListWithdrawalsResponse
-	(*ListApprovalsResponse)(nil),          // 142: cervane.v1.ListApprovalsResponse
-	(*GetLiquidityResponse)(nil),           // 143: cervane.v1.GetLiquidityResponse
-	(*ListTradesResponse)(nil),             // 144: cervane.v1.ListTradesResponse
-	(*FundingAdvice)(nil),                  // 145: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 146: cervane.v1.ListOperatorActionsResponse
-	(*GetClosePreviewResponse)(nil),        // 147: cervane.v1.GetClosePreviewResponse
-	(*LedgerEventBatch)(nil),               // 148: cervane.v1.LedgerEventBatch
-	(*FlatEventBatch)(nil),                 // 149: cervane.v1.FlatEventBatch
+	(*BindVaultRequest)(nil),               // 132: cervane.v1.BindVaultRequest
+	(*AttestEventsRequest)(nil),            // 133: cervane.v1.AttestEventsRequest
+	(*GetBackingRequest)(nil),              // 134: cervane.v1.GetBackingRequest
+	(*ListPayoutsRequest)(nil),             // 135: cervane.v1.ListPayoutsRequest
+	(*MoveFundsRequest)(nil),               // 136: cervane.v1.MoveFundsRequest
+	(*GetLiquidityRequest)(nil),            // 137: cervane.v1.GetLiquidityRequest
+	(*TradeKey)(nil),                       // 138: cervane.v1.TradeKey
+	(*ListTradesRequest)(nil),              // 139: cervane.v1.ListTradesRequest
+	(*GetFundingAdviceRequest)(nil),        // 140: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 141: cervane.v1.ListOperatorActionsRequest
+	(*GetClosePreviewRequest)(nil),         // 142: cervane.v1.GetClosePreviewRequest
+	(*SetCloseScheduleRequest)(nil),        // 143: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 144: cervane.v1.ConfirmTimeRequest
+	(*ListWithdrawalsResponse)(nil),        // 145: cervane.v1.ListWithdrawalsResponse
+	(*ListApprovalsResponse)(nil),          // 146: cervane.v1.ListApprovalsResponse
+	(*AttestEventsResponse)(nil),           // 147: cervane.v1.AttestEventsResponse
+	(*Backing)(nil),                        // 148: cervane.v1.Backing
+	(*ListPayoutsResponse)(nil),            // 149: cervane.v1.ListPayoutsResponse
+	(*GetLiquidityResponse)(nil),           // 150: cervane.v1.GetLiquidityResponse
+	(*ListTradesResponse)(nil),             // 151: cervane.v1.ListTradesResponse
+	(*FundingAdvice)(nil),                  // 152: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 153: cervane.v1.ListOperatorActionsResponse
+	(*GetClosePreviewResponse)(nil),        // 154: cervane.v1.GetClosePreviewResponse
+	(*LedgerEventBatch)(nil),               // 155: cervane.v1.LedgerEventBatch
+	(*FlatEventBatch)(nil),                 // 156: cervane.v1.FlatEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -7373,139 +7385,147 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	96,  // 92: cervane.v1.ClearingService.SetApprovalThreshold:input_type -> cervane.v1.SetApprovalThresholdRequest
 	95,  // 93: cervane.v1.ClearingService.DecideApproval:input_type -> cervane.v1.DecideApprovalRequest
 	131, // 94: cervane.v1.ClearingService.ListApprovals:input_type -> cervane.v1.ListApprovalsRequest
-	12,  // 95: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 96: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	132, // 97: cervane.v1.ClearingService.MoveFunds:input_type -> cervane.v1.MoveFundsRequest
-	133, // 98: cervane.v1.ClearingService.GetLiquidity:input_type -> cervane.v1.GetLiquidityRequest
-	97,  // 99: cervane.v1.ClearingService.PostTrade:input_type -> cervane.v1.PostTradeRequest
-	98,  // 100: cervane.v1.ClearingService.CancelTrade:input_type -> cervane.v1.CancelTradeRequest
-	134, // 101: cervane.v1.ClearingService.GetTrade:input_type -> cervane.v1.TradeKey
-	135, // 102: cervane.v1.ClearingService.ListTrades:input_type -> cervane.v1.ListTradesRequest
-	108, // 103: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 104: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 105: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 106: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 107: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 108: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 109: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 110: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 111: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 112: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 113: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	136, // 114: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 115: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 116: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 117: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 118: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 119: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	137, // 120: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 121: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	138, // 122: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
-	139, // 123: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	140, // 124: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 125: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 126: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 127: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 128: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 129: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 130: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 131: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 132: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	50,  // 133: cervane.v1.ClearingService.StreamFlatEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 134: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 135: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 136: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 137: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 138: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 139: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 140: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 141: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 142: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 143: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 144: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 145: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 146: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 147: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 148: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 149: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 150: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 151: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 152: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 153: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 154: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 155: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 156: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 157: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 158: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
-	11,  // 159: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
-	11,  // 160: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 161: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 162: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11,  // 163: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
-	11,  // 164: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
-	105, // 165: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
-	141, // 166: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
-	11,  // 167: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
-	11,  // 168: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
-	142, // 169: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
-	13,  // 170: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 171: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	109, // 172: cervane.v1.ClearingService.MoveFunds:output_type -> cervane.v1.Cycle
-	143, // 173: cervane.v1.ClearingService.GetLiquidity:output_type -> cervane.v1.GetLiquidityResponse
-	11,  // 174: cervane.v1.ClearingService.PostTrade:output_type -> cervane.v1.WriteResult
-	11,  // 175: cervane.v1.ClearingService.CancelTrade:output_type -> cervane.v1.WriteResult
-	107, // 176: cervane.v1.ClearingService.GetTrade:output_type -> cervane.v1.Trade
-	144, // 177: cervane.v1.ClearingService.ListTrades:output_type -> cervane.v1.ListTradesResponse
-	109, // 178: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 179: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 180: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	109, // 181: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 182: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	109, // 183: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	102, // 184: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 185: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	102, // 186: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 187: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 188: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	145, // 189: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 190: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	103, // 191: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 192: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	103, // 193: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 194: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	146, // 195: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	116, // 196: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	147, // 197: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
-	34,  // 198: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 199: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 200: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 201: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 202: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 203: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 204: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 205: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 206: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	148, // 207: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	149, // 208: cervane.v1.ClearingService.StreamFlatEvents:output_type -> cervane.v1.FlatEventBatch
-	148, // 209: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 210: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 211: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 212: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 213: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 214: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 215: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 216: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 217: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 218: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 219: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 220: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 221: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 222: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 223: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 224: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 225: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	151, // [151:226] is the sub-list for method output_type
-	76,  // [76:151] is the sub-list for method input_type
+	132, // 95: cervane.v1.ClearingService.BindVault:input_type -> cervane.v1.BindVaultRequest
+	133, // 96: cervane.v1.ClearingService.AttestEvents:input_type -> cervane.v1.AttestEventsRequest
+	134, // 97: cervane.v1.ClearingService.GetBacking:input_type -> cervane.v1.GetBackingRequest
+	135, // 98: cervane.v1.ClearingService.ListPayouts:input_type -> cervane.v1.ListPayoutsRequest
+	12,  // 99: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 100: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	136, // 101: cervane.v1.ClearingService.MoveFunds:input_type -> cervane.v1.MoveFundsRequest
+	137, // 102: cervane.v1.ClearingService.GetLiquidity:input_type -> cervane.v1.GetLiquidityRequest
+	97,  // 103: cervane.v1.ClearingService.PostTrade:input_type -> cervane.v1.PostTradeRequest
+	98,  // 104: cervane.v1.ClearingService.CancelTrade:input_type -> cervane.v1.CancelTradeRequest
+	138, // 105: cervane.v1.ClearingService.GetTrade:input_type -> cervane.v1.TradeKey
+	139, // 106: cervane.v1.ClearingService.ListTrades:input_type -> cervane.v1.ListTradesRequest
+	108, // 107: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 108: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 109: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 110: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 111: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 112: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 113: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 114: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 115: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 116: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 117: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	140, // 118: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 119: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 120: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 121: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 122: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 123: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	141, // 124: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 125: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	142, // 126: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
+	143, // 127: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	144, // 128: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 129: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 130: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 131: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 132: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 133: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 134: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 135: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 136: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	50,  // 137: cervane.v1.ClearingService.StreamFlatEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 138: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 139: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 140: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 141: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 142: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 143: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 144: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 145: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 146: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 147: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 148: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 149: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 150: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 151: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 152: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 153: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 154: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 155: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 156: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 157: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 158: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 159: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 160: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 161: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 162: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 163: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 164: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 165: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 166: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11,  // 167: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
+	11,  // 168: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
+	105, // 169: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
+	145, // 170: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
+	11,  // 171: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
+	11,  // 172: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
+	146, // 173: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
+	11,  // 174: cervane.v1.ClearingService.BindVault:output_type -> cervane.v1.WriteResult
+	147, // 175: cervane.v1.ClearingService.AttestEvents:output_type -> cervane.v1.AttestEventsResponse
+	148, // 176: cervane.v1.ClearingService.GetBacking:output_type -> cervane.v1.Backing
+	149, // 177: cervane.v1.ClearingService.ListPayouts:output_type -> cervane.v1.ListPayoutsResponse
+	13,  // 178: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 179: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	109, // 180: cervane.v1.ClearingService.MoveFunds:output_type -> cervane.v1.Cycle
+	150, // 181: cervane.v1.ClearingService.GetLiquidity:output_type -> cervane.v1.GetLiquidityResponse
+	11,  // 182: cervane.v1.ClearingService.PostTrade:output_type -> cervane.v1.WriteResult
+	11,  // 183: cervane.v1.ClearingService.CancelTrade:output_type -> cervane.v1.WriteResult
+	107, // 184: cervane.v1.ClearingService.GetTrade:output_type -> cervane.v1.Trade
+	151, // 185: cervane.v1.ClearingService.ListTrades:output_type -> cervane.v1.ListTradesResponse
+	109, // 186: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 187: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 188: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	109, // 189: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 190: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	109, // 191: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	102, // 192: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 193: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	102, // 194: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 195: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 196: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	152, // 197: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 198: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	103, // 199: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 200: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	103, // 201: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 202: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	153, // 203: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	116, // 204: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	154, // 205: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
+	34,  // 206: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 207: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 208: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 209: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 210: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 211: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 212: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 213: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 214: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	155, // 215: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	156, // 216: cervane.v1.ClearingService.StreamFlatEvents:output_type -> cervane.v1.FlatEventBatch
+	155, // 217: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 218: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 219: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 220: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 221: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 222: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 223: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 224: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 225: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 226: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 227: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 228: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 229: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 230: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 231: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 232: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 233: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	155, // [155:234] is the sub-list for method output_type
+	76,  // [76:155] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name
@@ -7518,6 +7538,7 @@ func file_cervane_v1_api_proto_init() {
 	}
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_confirmation_proto_init()
+	file_cervane_v1_backing_proto_init()
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()

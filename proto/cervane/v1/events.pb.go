@@ -505,6 +505,8 @@ type LedgerEvent struct {
 	//	*LedgerEvent_Withdrawal
 	//	*LedgerEvent_Approval
 	//	*LedgerEvent_ApprovalThreshold
+	//	*LedgerEvent_VaultId
+	//	*LedgerEvent_Chain
 	Kind isLedgerEvent_Kind `protobuf_oneof:"kind"`
 	// The token whose write caused the event. Absent for the cluster's own work, such as the legs that it locks.
 	Actor         *Actor `protobuf:"bytes,7,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -637,6 +639,24 @@ func (x *LedgerEvent) GetApprovalThreshold() int64 {
 	return 0
 }
 
+func (x *LedgerEvent) GetVaultId() string {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_VaultId); ok {
+			return x.VaultId
+		}
+	}
+	return ""
+}
+
+func (x *LedgerEvent) GetChain() *ChainEvent {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_Chain); ok {
+			return x.Chain
+		}
+	}
+	return nil
+}
+
 func (x *LedgerEvent) GetActor() *Actor {
 	if x != nil {
 		return x.Actor
@@ -690,6 +710,16 @@ type LedgerEvent_ApprovalThreshold struct {
 	ApprovalThreshold int64 `protobuf:"varint,10,opt,name=approval_threshold,json=approvalThreshold,proto3,oneof"`
 }
 
+type LedgerEvent_VaultId struct {
+	// The ledger is from now on backed by this vault.
+	VaultId string `protobuf:"bytes,11,opt,name=vault_id,json=vaultId,proto3,oneof"`
+}
+
+type LedgerEvent_Chain struct {
+	// The ledger has applied an event of its vault. If it has credited a deposit, the preceding event is that transfer.
+	Chain *ChainEvent `protobuf:"bytes,12,opt,name=chain,proto3,oneof"`
+}
+
 func (*LedgerEvent_Obligation) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Transfer) isLedgerEvent_Kind() {}
@@ -707,6 +737,10 @@ func (*LedgerEvent_Withdrawal) isLedgerEvent_Kind() {}
 func (*LedgerEvent_Approval) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_ApprovalThreshold) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_VaultId) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_Chain) isLedgerEvent_Kind() {}
 
 type ObligationEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -912,9 +946,11 @@ type Withdrawal struct {
 	State         WithdrawalState        `protobuf:"varint,7,opt,name=state,proto3,enum=cervane.v1.WithdrawalState" json:"state,omitempty"`
 	RequestedAtMs int64                  `protobuf:"varint,8,opt,name=requested_at_ms,json=requestedAtMs,proto3" json:"requested_at_ms,omitempty"`
 	// These are set once it is confirmed or voided.
-	DecidedAtMs   int64  `protobuf:"varint,9,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
-	Operator      string `protobuf:"bytes,10,opt,name=operator,proto3" json:"operator,omitempty"`
-	Note          string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	DecidedAtMs int64  `protobuf:"varint,9,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
+	Operator    string `protobuf:"bytes,10,opt,name=operator,proto3" json:"operator,omitempty"`
+	Note        string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	// On a backed ledger: it is confirmed once the vault has paid its beneficiary this much in all.
+	PayoutTotal   int64 `protobuf:"varint,12,opt,name=payout_total,json=payoutTotal,proto3" json:"payout_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1062,110 @@ func (x *Withdrawal) GetNote() string {
 	return ""
 }
 
+func (x *Withdrawal) GetPayoutTotal() int64 {
+	if x != nil {
+		return x.PayoutTotal
+	}
+	return 0
+}
+
+// ChainEvent is a deposit in a ledger's vault, or a payout from it.
+type ChainEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The vault numbers its events from 1.
+	Sequence    uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	BlockNumber uint64 `protobuf:"varint,2,opt,name=block_number,json=blockNumber,proto3" json:"block_number,omitempty"`
+	BlockHash   string `protobuf:"bytes,3,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	// The depositor or the recipient.
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// A deposit has its amount, and the name that its depositor gave.
+	Deposit     int64  `protobuf:"varint,5,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Participant string `protobuf:"bytes,6,opt,name=participant,proto3" json:"participant,omitempty"`
+	// A payout has the sum of all that the vault has paid to address.
+	PaidTotal     int64 `protobuf:"varint,7,opt,name=paid_total,json=paidTotal,proto3" json:"paid_total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainEvent) Reset() {
+	*x = ChainEvent{}
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainEvent) ProtoMessage() {}
+
+func (x *ChainEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainEvent.ProtoReflect.Descriptor instead.
+func (*ChainEvent) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChainEvent) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ChainEvent) GetBlockNumber() uint64 {
+	if x != nil {
+		return x.BlockNumber
+	}
+	return 0
+}
+
+func (x *ChainEvent) GetBlockHash() string {
+	if x != nil {
+		return x.BlockHash
+	}
+	return ""
+}
+
+func (x *ChainEvent) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ChainEvent) GetDeposit() int64 {
+	if x != nil {
+		return x.Deposit
+	}
+	return 0
+}
+
+func (x *ChainEvent) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *ChainEvent) GetPaidTotal() int64 {
+	if x != nil {
+		return x.PaidTotal
+	}
+	return 0
+}
+
 // Approval is an operator's write whose amount exceeds its ledger's approval threshold.
 type Approval struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,7 +1195,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1207,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1220,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Approval) GetLedger() uint32 {
@@ -1193,7 +1333,7 @@ type ObligationProgress struct {
 
 func (x *ObligationProgress) Reset() {
 	*x = ObligationProgress{}
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1345,7 @@ func (x *ObligationProgress) String() string {
 func (*ObligationProgress) ProtoMessage() {}
 
 func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1358,7 @@ func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationProgress.ProtoReflect.Descriptor instead.
 func (*ObligationProgress) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ObligationProgress) GetAmount() int64 {
@@ -1278,7 +1418,7 @@ type LegEvent struct {
 
 func (x *LegEvent) Reset() {
 	*x = LegEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1430,7 @@ func (x *LegEvent) String() string {
 func (*LegEvent) ProtoMessage() {}
 
 func (x *LegEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1443,7 @@ func (x *LegEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegEvent.ProtoReflect.Descriptor instead.
 func (*LegEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LegEvent) GetTerms() *SwapTerms {
@@ -1421,7 +1561,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1573,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1586,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementEntry) GetTimeMs() int64 {
@@ -1554,7 +1694,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cervane_v1_events_proto_msgTypes[9]
+	mi := &file_cervane_v1_events_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1706,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[9]
+	mi := &file_cervane_v1_events_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1719,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Statement) GetLedger() uint32 {
@@ -1638,7 +1778,7 @@ type ObligationPayment struct {
 
 func (x *ObligationPayment) Reset() {
 	*x = ObligationPayment{}
-	mi := &file_cervane_v1_events_proto_msgTypes[10]
+	mi := &file_cervane_v1_events_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1790,7 @@ func (x *ObligationPayment) String() string {
 func (*ObligationPayment) ProtoMessage() {}
 
 func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[10]
+	mi := &file_cervane_v1_events_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1803,7 @@ func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationPayment.ProtoReflect.Descriptor instead.
 func (*ObligationPayment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ObligationPayment) GetTimeMs() int64 {
@@ -1736,7 +1876,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x06events\x18\x05 \x03(\v2\x17.cervane.v1.LedgerEventR\x06events\x12!\n" +
 	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\x8e\x04\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xdb\x04\n" +
 	"\vLedgerEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +
@@ -1752,7 +1892,9 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"withdrawal\x122\n" +
 	"\bapproval\x18\t \x01(\v2\x14.cervane.v1.ApprovalH\x00R\bapproval\x12/\n" +
 	"\x12approval_threshold\x18\n" +
-	" \x01(\x03H\x00R\x11approvalThreshold\x12'\n" +
+	" \x01(\x03H\x00R\x11approvalThreshold\x12\x1b\n" +
+	"\bvault_id\x18\v \x01(\tH\x00R\avaultId\x12.\n" +
+	"\x05chain\x18\f \x01(\v2\x16.cervane.v1.ChainEventH\x00R\x05chain\x12'\n" +
 	"\x05actor\x18\a \x01(\v2\x11.cervane.v1.ActorR\x05actorB\x06\n" +
 	"\x04kind\"\xaf\x01\n" +
 	"\x0fObligationEvent\x124\n" +
@@ -1774,7 +1916,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\fhidden_party\x18\b \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\x12\x17\n" +
 	"\aset_off\x18\t \x01(\bR\x06setOff\x12\x1b\n" +
 	"\tis_return\x18\n" +
-	" \x01(\bR\bisReturn\"\xdd\x02\n" +
+	" \x01(\bR\bisReturn\"\x80\x03\n" +
 	"\n" +
 	"Withdrawal\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
@@ -1788,7 +1930,19 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rdecided_at_ms\x18\t \x01(\x03R\vdecidedAtMs\x12\x1a\n" +
 	"\boperator\x18\n" +
 	" \x01(\tR\boperator\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\"\xe7\x03\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12!\n" +
+	"\fpayout_total\x18\f \x01(\x03R\vpayoutTotal\"\xdf\x01\n" +
+	"\n" +
+	"ChainEvent\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\fblock_number\x18\x02 \x01(\x04R\vblockNumber\x12\x1d\n" +
+	"\n" +
+	"block_hash\x18\x03 \x01(\tR\tblockHash\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x18\n" +
+	"\adeposit\x18\x05 \x01(\x03R\adeposit\x12 \n" +
+	"\vparticipant\x18\x06 \x01(\tR\vparticipant\x12\x1d\n" +
+	"\n" +
+	"paid_total\x18\a \x01(\x03R\tpaidTotal\"\xe7\x03\n" +
 	"\bApproval\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12/\n" +
@@ -1917,7 +2071,7 @@ func file_cervane_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cervane_v1_events_proto_goTypes = []any{
 	(HiddenParty)(0),           // 0: cervane.v1.HiddenParty
 	(ObligationAction)(0),      // 1: cervane.v1.ObligationAction
@@ -1930,55 +2084,57 @@ var file_cervane_v1_events_proto_goTypes = []any{
 	(*ObligationEvent)(nil),    // 8: cervane.v1.ObligationEvent
 	(*TransferEvent)(nil),      // 9: cervane.v1.TransferEvent
 	(*Withdrawal)(nil),         // 10: cervane.v1.Withdrawal
-	(*Approval)(nil),           // 11: cervane.v1.Approval
-	(*ObligationProgress)(nil), // 12: cervane.v1.ObligationProgress
-	(*LegEvent)(nil),           // 13: cervane.v1.LegEvent
-	(*StatementEntry)(nil),     // 14: cervane.v1.StatementEntry
-	(*Statement)(nil),          // 15: cervane.v1.Statement
-	(*ObligationPayment)(nil),  // 16: cervane.v1.ObligationPayment
-	(*Account)(nil),            // 17: cervane.v1.Account
-	(*Trade)(nil),              // 18: cervane.v1.Trade
-	(*Actor)(nil),              // 19: cervane.v1.Actor
-	(*Obligation)(nil),         // 20: cervane.v1.Obligation
-	(ActionKind)(0),            // 21: cervane.v1.ActionKind
-	(*Error)(nil),              // 22: cervane.v1.Error
-	(*SwapTerms)(nil),          // 23: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 24: cervane.v1.Leg
-	(*LegStatus)(nil),          // 25: cervane.v1.LegStatus
-	(LegState)(0),              // 26: cervane.v1.LegState
+	(*ChainEvent)(nil),         // 11: cervane.v1.ChainEvent
+	(*Approval)(nil),           // 12: cervane.v1.Approval
+	(*ObligationProgress)(nil), // 13: cervane.v1.ObligationProgress
+	(*LegEvent)(nil),           // 14: cervane.v1.LegEvent
+	(*StatementEntry)(nil),     // 15: cervane.v1.StatementEntry
+	(*Statement)(nil),          // 16: cervane.v1.Statement
+	(*ObligationPayment)(nil),  // 17: cervane.v1.ObligationPayment
+	(*Account)(nil),            // 18: cervane.v1.Account
+	(*Trade)(nil),              // 19: cervane.v1.Trade
+	(*Actor)(nil),              // 20: cervane.v1.Actor
+	(*Obligation)(nil),         // 21: cervane.v1.Obligation
+	(ActionKind)(0),            // 22: cervane.v1.ActionKind
+	(*Error)(nil),              // 23: cervane.v1.Error
+	(*SwapTerms)(nil),          // 24: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 25: cervane.v1.Leg
+	(*LegStatus)(nil),          // 26: cervane.v1.LegStatus
+	(LegState)(0),              // 27: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
 	8,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
 	9,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
-	13, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
-	17, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
-	18, // 5: cervane.v1.LedgerEvent.trade:type_name -> cervane.v1.Trade
+	14, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
+	18, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
+	19, // 5: cervane.v1.LedgerEvent.trade:type_name -> cervane.v1.Trade
 	10, // 6: cervane.v1.LedgerEvent.withdrawal:type_name -> cervane.v1.Withdrawal
-	11, // 7: cervane.v1.LedgerEvent.approval:type_name -> cervane.v1.Approval
-	19, // 8: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
-	1,  // 9: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	20, // 10: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	0,  // 11: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	2,  // 12: cervane.v1.Withdrawal.state:type_name -> cervane.v1.WithdrawalState
-	3,  // 13: cervane.v1.Approval.state:type_name -> cervane.v1.ApprovalState
-	19, // 14: cervane.v1.Approval.requester:type_name -> cervane.v1.Actor
-	21, // 15: cervane.v1.Approval.kind:type_name -> cervane.v1.ActionKind
-	22, // 16: cervane.v1.Approval.error:type_name -> cervane.v1.Error
-	23, // 17: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	24, // 18: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	25, // 19: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	26, // 20: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
-	4,  // 21: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
-	12, // 22: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
-	0,  // 23: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	5,  // 24: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
-	14, // 25: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 7: cervane.v1.LedgerEvent.approval:type_name -> cervane.v1.Approval
+	11, // 8: cervane.v1.LedgerEvent.chain:type_name -> cervane.v1.ChainEvent
+	20, // 9: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
+	1,  // 10: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
+	21, // 11: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	0,  // 12: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	2,  // 13: cervane.v1.Withdrawal.state:type_name -> cervane.v1.WithdrawalState
+	3,  // 14: cervane.v1.Approval.state:type_name -> cervane.v1.ApprovalState
+	20, // 15: cervane.v1.Approval.requester:type_name -> cervane.v1.Actor
+	22, // 16: cervane.v1.Approval.kind:type_name -> cervane.v1.ActionKind
+	23, // 17: cervane.v1.Approval.error:type_name -> cervane.v1.Error
+	24, // 18: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	25, // 19: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	26, // 20: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	27, // 21: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	4,  // 22: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
+	13, // 23: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
+	0,  // 24: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	5,  // 25: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
+	15, // 26: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_events_proto_init() }
@@ -1999,6 +2155,8 @@ func file_cervane_v1_events_proto_init() {
 		(*LedgerEvent_Withdrawal)(nil),
 		(*LedgerEvent_Approval)(nil),
 		(*LedgerEvent_ApprovalThreshold)(nil),
+		(*LedgerEvent_VaultId)(nil),
+		(*LedgerEvent_Chain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2006,7 +2164,7 @@ func file_cervane_v1_events_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_events_proto_rawDesc), len(file_cervane_v1_events_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

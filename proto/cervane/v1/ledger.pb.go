@@ -166,6 +166,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
+	//	*LedgerCommand_BindVault
+	//	*LedgerCommand_Attest
 	//	*LedgerCommand_UpdateSettings
 	//	*LedgerCommand_ConfirmObligation
 	//	*LedgerCommand_AnnounceLedger
@@ -378,6 +380,24 @@ func (x *LedgerCommand) GetSetApprovalThreshold() *SetApprovalThresholdRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_SetApprovalThreshold); ok {
 			return x.SetApprovalThreshold
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetBindVault() *BindVaultRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_BindVault); ok {
+			return x.BindVault
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetAttest() *AttestCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Attest); ok {
+			return x.Attest
 		}
 	}
 	return nil
@@ -623,6 +643,14 @@ type LedgerCommand_SetApprovalThreshold struct {
 	SetApprovalThreshold *SetApprovalThresholdRequest `protobuf:"bytes,252,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
 }
 
+type LedgerCommand_BindVault struct {
+	BindVault *BindVaultRequest `protobuf:"bytes,253,opt,name=bind_vault,json=bindVault,proto3,oneof"`
+}
+
+type LedgerCommand_Attest struct {
+	Attest *AttestCommand `protobuf:"bytes,254,opt,name=attest,proto3,oneof"`
+}
+
 type LedgerCommand_UpdateSettings struct {
 	UpdateSettings *UpdateSettingsCommand `protobuf:"bytes,300,opt,name=update_settings,json=updateSettings,proto3,oneof"`
 }
@@ -734,6 +762,10 @@ func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 func (*LedgerCommand_DecideApproval) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SetApprovalThreshold) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_BindVault) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Attest) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_UpdateSettings) isLedgerCommand_Kind() {}
 
@@ -3167,6 +3199,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Deposits
 	//	*LedgerQuery_Withdrawals
 	//	*LedgerQuery_Approvals
+	//	*LedgerQuery_Backing
 	//	*LedgerQuery_OperatorActions
 	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
@@ -3363,6 +3396,15 @@ func (x *LedgerQuery) GetApprovals() *PendingQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerQuery_Approvals); ok {
 			return x.Approvals
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetBacking() *PendingQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Backing); ok {
+			return x.Backing
 		}
 	}
 	return nil
@@ -3586,6 +3628,11 @@ type LedgerQuery_Approvals struct {
 	Approvals *PendingQuery `protobuf:"bytes,251,opt,name=approvals,proto3,oneof"`
 }
 
+type LedgerQuery_Backing struct {
+	// Answered with backing, and with payouts if it has a limit.
+	Backing *PendingQuery `protobuf:"bytes,252,opt,name=backing,proto3,oneof"`
+}
+
 type LedgerQuery_OperatorActions struct {
 	// Answered with operator_actions.
 	OperatorActions *OperatorActionsQuery `protobuf:"bytes,70,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
@@ -3692,6 +3739,8 @@ func (*LedgerQuery_Deposits) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Withdrawals) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Approvals) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Backing) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_OperatorActions) isLedgerQuery_Kind() {}
 
@@ -5340,6 +5389,8 @@ type LedgerQueryResult struct {
 	HasPendingWithdrawal bool              `protobuf:"varint,252,opt,name=has_pending_withdrawal,json=hasPendingWithdrawal,proto3" json:"has_pending_withdrawal,omitempty"`
 	Withdrawals          []*Withdrawal     `protobuf:"bytes,250,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	Approvals            []*Approval       `protobuf:"bytes,251,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Backing              *Backing          `protobuf:"bytes,253,opt,name=backing,proto3" json:"backing,omitempty"`
+	Payouts              []*Payout         `protobuf:"bytes,254,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	OperatorActions      []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
 	MemberNotes          []*MemberNotes    `protobuf:"bytes,71,rep,name=member_notes,json=memberNotes,proto3" json:"member_notes,omitempty"`
 	Day                  *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
@@ -5566,6 +5617,20 @@ func (x *LedgerQueryResult) GetApprovals() []*Approval {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetBacking() *Backing {
+	if x != nil {
+		return x.Backing
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetPayouts() []*Payout {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetOperatorActions() []*OperatorAction {
 	if x != nil {
 		return x.OperatorActions
@@ -5730,6 +5795,8 @@ type LedgerStatus struct {
 	PendingApprovalCount   uint64 `protobuf:"varint,252,opt,name=pending_approval_count,json=pendingApprovalCount,proto3" json:"pending_approval_count,omitempty"`
 	// An operator's write with a greater amount awaits a second operator. 0 means no threshold.
 	ApprovalThreshold int64 `protobuf:"varint,253,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
+	// Empty unless a vault backs the ledger.
+	VaultId string `protobuf:"bytes,254,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
 	// Totals since genesis: the payments and set-offs outside a close that the ledger has made itself, and the debts that
 	// were open at their deadline.
 	IntradayPaymentCount uint64 `protobuf:"varint,300,opt,name=intraday_payment_count,json=intradayPaymentCount,proto3" json:"intraday_payment_count,omitempty"`
@@ -5978,6 +6045,13 @@ func (x *LedgerStatus) GetApprovalThreshold() int64 {
 		return x.ApprovalThreshold
 	}
 	return 0
+}
+
+func (x *LedgerStatus) GetVaultId() string {
+	if x != nil {
+		return x.VaultId
+	}
+	return ""
 }
 
 func (x *LedgerStatus) GetIntradayPaymentCount() uint64 {
@@ -6315,7 +6389,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x16cervane/v1/moves.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x18cervane/v1/backing.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x16cervane/v1/moves.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -6324,7 +6398,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xc8\x12\n" +
+	"writeCount\"\xbe\x13\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6344,7 +6418,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
-	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12M\n" +
+	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12>\n" +
+	"\n" +
+	"bind_vault\x18\xfd\x01 \x01(\v2\x1c.cervane.v1.BindVaultRequestH\x00R\tbindVault\x124\n" +
+	"\x06attest\x18\xfe\x01 \x01(\v2\x19.cervane.v1.AttestCommandH\x00R\x06attest\x12M\n" +
 	"\x0fupdate_settings\x18\xac\x02 \x01(\v2!.cervane.v1.UpdateSettingsCommandH\x00R\x0eupdateSettings\x12V\n" +
 	"\x12confirm_obligation\x18\xad\x02 \x01(\v2$.cervane.v1.ConfirmObligationCommandH\x00R\x11confirmObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
@@ -6572,7 +6649,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x95\x0f\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xcc\x0f\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -6591,7 +6668,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x127\n" +
 	"\bdeposits\x18$ \x01(\v2\x19.cervane.v1.DepositsQueryH\x00R\bdeposits\x12=\n" +
 	"\vwithdrawals\x18\xfa\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\vwithdrawals\x129\n" +
-	"\tapprovals\x18\xfb\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\tapprovals\x12M\n" +
+	"\tapprovals\x18\xfb\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\tapprovals\x125\n" +
+	"\abacking\x18\xfc\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\abacking\x12M\n" +
 	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
@@ -6726,7 +6804,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xdd\x10\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbc\x11\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6753,7 +6831,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x125\n" +
 	"\x16has_pending_withdrawal\x18\xfc\x01 \x01(\bR\x14hasPendingWithdrawal\x129\n" +
 	"\vwithdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\vwithdrawals\x123\n" +
-	"\tapprovals\x18\xfb\x01 \x03(\v2\x14.cervane.v1.ApprovalR\tapprovals\x12E\n" +
+	"\tapprovals\x18\xfb\x01 \x03(\v2\x14.cervane.v1.ApprovalR\tapprovals\x12.\n" +
+	"\abacking\x18\xfd\x01 \x01(\v2\x13.cervane.v1.BackingR\abacking\x12-\n" +
+	"\apayouts\x18\xfe\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\x12E\n" +
 	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12:\n" +
 	"\fmember_notes\x18G \x03(\v2\x17.cervane.v1.MemberNotesR\vmemberNotes\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x18\n" +
@@ -6771,7 +6851,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\x12>\n" +
 	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
-	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xe1\f\n" +
+	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xfd\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6803,7 +6883,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x18pending_withdrawal_count\x18\xfa\x01 \x01(\x04R\x16pendingWithdrawalCount\x129\n" +
 	"\x18pending_withdrawal_total\x18\xfb\x01 \x01(\x03R\x16pendingWithdrawalTotal\x125\n" +
 	"\x16pending_approval_count\x18\xfc\x01 \x01(\x04R\x14pendingApprovalCount\x12.\n" +
-	"\x12approval_threshold\x18\xfd\x01 \x01(\x03R\x11approvalThreshold\x125\n" +
+	"\x12approval_threshold\x18\xfd\x01 \x01(\x03R\x11approvalThreshold\x12\x1a\n" +
+	"\bvault_id\x18\xfe\x01 \x01(\tR\avaultId\x125\n" +
 	"\x16intraday_payment_count\x18\xac\x02 \x01(\x04R\x14intradayPaymentCount\x123\n" +
 	"\x15missed_deadline_count\x18\xad\x02 \x01(\x04R\x13missedDeadlineCount\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
@@ -6930,39 +7011,43 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*DecideWithdrawalRequest)(nil),     // 69: cervane.v1.DecideWithdrawalRequest
 	(*DecideApprovalRequest)(nil),       // 70: cervane.v1.DecideApprovalRequest
 	(*SetApprovalThresholdRequest)(nil), // 71: cervane.v1.SetApprovalThresholdRequest
-	(*UpdateSettingsCommand)(nil),       // 72: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 73: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 74: cervane.v1.DayCommand
-	(*Error)(nil),                       // 75: cervane.v1.Error
-	(*Actor)(nil),                       // 76: cervane.v1.Actor
-	(*Obligation)(nil),                  // 77: cervane.v1.Obligation
-	(*Account)(nil),                     // 78: cervane.v1.Account
-	(*LegStatus)(nil),                   // 79: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 80: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 81: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 82: cervane.v1.DayResult
-	(*Trade)(nil),                       // 83: cervane.v1.Trade
-	(*Withdrawal)(nil),                  // 84: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 85: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 86: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 87: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 88: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 89: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 90: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 91: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 92: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 93: cervane.v1.ClosePreviewQuery
-	(*TradesQuery)(nil),                 // 94: cervane.v1.TradesQuery
-	(*LiquidityQuery)(nil),              // 95: cervane.v1.LiquidityQuery
-	(ObligationEligibility)(0),          // 96: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 97: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 98: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 99: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 100: cervane.v1.Position
-	(*DerivedRefusal)(nil),              // 101: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 102: cervane.v1.ClosePreview
-	(*LiquidityResult)(nil),             // 103: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 104: cervane.v1.CycleStatus
+	(*BindVaultRequest)(nil),            // 72: cervane.v1.BindVaultRequest
+	(*AttestCommand)(nil),               // 73: cervane.v1.AttestCommand
+	(*UpdateSettingsCommand)(nil),       // 74: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 75: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 76: cervane.v1.DayCommand
+	(*Error)(nil),                       // 77: cervane.v1.Error
+	(*Actor)(nil),                       // 78: cervane.v1.Actor
+	(*Obligation)(nil),                  // 79: cervane.v1.Obligation
+	(*Account)(nil),                     // 80: cervane.v1.Account
+	(*LegStatus)(nil),                   // 81: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 82: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 83: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 84: cervane.v1.DayResult
+	(*Trade)(nil),                       // 85: cervane.v1.Trade
+	(*Withdrawal)(nil),                  // 86: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 87: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 88: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 89: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 90: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 91: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 92: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 93: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 94: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 95: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 96: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 97: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 98: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 99: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 100: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 101: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 102: cervane.v1.Position
+	(*Backing)(nil),                     // 103: cervane.v1.Backing
+	(*Payout)(nil),                      // 104: cervane.v1.Payout
+	(*DerivedRefusal)(nil),              // 105: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 106: cervane.v1.ClosePreview
+	(*LiquidityResult)(nil),             // 107: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 108: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6984,127 +7069,132 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	69,  // 16: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
 	70,  // 17: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
 	71,  // 18: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	72,  // 19: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	73,  // 20: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
-	12,  // 21: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 22: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	74,  // 23: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	26,  // 24: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	25,  // 25: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	20,  // 26: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	29,  // 27: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	30,  // 28: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	31,  // 29: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	32,  // 30: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	28,  // 31: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	24,  // 32: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 33: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	75,  // 34: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 35: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	76,  // 36: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 37: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	75,  // 38: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	77,  // 39: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	78,  // 40: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	79,  // 41: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	80,  // 42: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	81,  // 43: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	82,  // 44: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	83,  // 45: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
-	84,  // 46: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	85,  // 47: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	75,  // 48: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	78,  // 49: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	86,  // 50: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	80,  // 51: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	87,  // 52: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 53: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	19,  // 54: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	88,  // 55: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	89,  // 56: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	23,  // 57: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	22,  // 58: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	21,  // 59: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	33,  // 60: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	80,  // 61: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	41,  // 62: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	47,  // 63: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	48,  // 64: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	51,  // 65: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	52,  // 66: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	54,  // 67: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	44,  // 68: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	55,  // 69: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	56,  // 70: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	57,  // 71: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	58,  // 72: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	59,  // 73: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	42,  // 74: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	43,  // 75: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	90,  // 76: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	90,  // 77: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	91,  // 78: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	50,  // 79: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	92,  // 80: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	40,  // 81: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 82: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 83: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	35,  // 84: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	39,  // 85: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	53,  // 86: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	45,  // 87: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	93,  // 88: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	94,  // 89: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	95,  // 90: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	36,  // 91: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 92: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 93: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 94: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 95: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	81,  // 96: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	96,  // 97: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	49,  // 98: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	75,  // 99: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	61,  // 100: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	78,  // 101: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	77,  // 102: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	62,  // 103: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 104: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	97,  // 105: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	98,  // 106: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	46,  // 107: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	99,  // 108: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	100, // 109: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	100, // 110: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 111: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	84,  // 112: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	85,  // 113: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	86,  // 114: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 115: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	82,  // 116: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	101, // 117: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 118: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 119: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 120: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 121: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	88,  // 122: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	102, // 123: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	83,  // 124: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	103, // 125: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	65,  // 126: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 127: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	63,  // 128: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	80,  // 129: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	104, // 130: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	88,  // 131: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	64,  // 132: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	89,  // 133: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	79,  // 134: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	72,  // 19: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
+	73,  // 20: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
+	74,  // 21: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	75,  // 22: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	12,  // 23: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 24: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	76,  // 25: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	26,  // 26: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	25,  // 27: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	20,  // 28: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	29,  // 29: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	30,  // 30: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	31,  // 31: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	32,  // 32: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	28,  // 33: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	24,  // 34: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 35: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	77,  // 36: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 37: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	78,  // 38: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 39: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	77,  // 40: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	79,  // 41: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	80,  // 42: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	81,  // 43: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	82,  // 44: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	83,  // 45: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	84,  // 46: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	85,  // 47: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
+	86,  // 48: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	87,  // 49: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	77,  // 50: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	80,  // 51: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	88,  // 52: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	82,  // 53: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	89,  // 54: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 55: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	19,  // 56: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	90,  // 57: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	91,  // 58: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	23,  // 59: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	22,  // 60: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	21,  // 61: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	33,  // 62: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	82,  // 63: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	41,  // 64: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	47,  // 65: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	48,  // 66: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	51,  // 67: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	52,  // 68: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	54,  // 69: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	44,  // 70: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	55,  // 71: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	56,  // 72: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	57,  // 73: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	58,  // 74: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	59,  // 75: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	42,  // 76: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	43,  // 77: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	92,  // 78: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	92,  // 79: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	92,  // 80: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	93,  // 81: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	50,  // 82: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	94,  // 83: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	40,  // 84: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 85: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 86: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	35,  // 87: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	39,  // 88: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	53,  // 89: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	45,  // 90: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	95,  // 91: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	96,  // 92: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	97,  // 93: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	36,  // 94: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 95: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 96: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 97: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 98: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	83,  // 99: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	98,  // 100: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	49,  // 101: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	77,  // 102: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	61,  // 103: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	80,  // 104: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	79,  // 105: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	62,  // 106: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 107: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	99,  // 108: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	100, // 109: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	46,  // 110: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	101, // 111: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	102, // 112: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	102, // 113: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 114: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	86,  // 115: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	87,  // 116: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	103, // 117: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	104, // 118: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	88,  // 119: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 120: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	84,  // 121: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	105, // 122: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 123: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 124: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 125: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 126: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	90,  // 127: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	106, // 128: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	85,  // 129: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	107, // 130: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	65,  // 131: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 132: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	63,  // 133: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	82,  // 134: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	108, // 135: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	90,  // 136: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	64,  // 137: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	91,  // 138: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	81,  // 139: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -7114,6 +7204,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_confirmation_proto_init()
+	file_cervane_v1_backing_proto_init()
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
@@ -7141,6 +7232,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),
+		(*LedgerCommand_BindVault)(nil),
+		(*LedgerCommand_Attest)(nil),
 		(*LedgerCommand_UpdateSettings)(nil),
 		(*LedgerCommand_ConfirmObligation)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),
@@ -7183,6 +7276,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Deposits)(nil),
 		(*LedgerQuery_Withdrawals)(nil),
 		(*LedgerQuery_Approvals)(nil),
+		(*LedgerQuery_Backing)(nil),
 		(*LedgerQuery_OperatorActions)(nil),
 		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),

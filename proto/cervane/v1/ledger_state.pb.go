@@ -147,6 +147,8 @@ type LedgerSnapshotHeader struct {
 	// Both are oldest first.
 	PendingWithdrawals []*Withdrawal      `protobuf:"bytes,250,rep,name=pending_withdrawals,json=pendingWithdrawals,proto3" json:"pending_withdrawals,omitempty"`
 	PendingApprovals   []*PendingApproval `protobuf:"bytes,251,rep,name=pending_approvals,json=pendingApprovals,proto3" json:"pending_approvals,omitempty"`
+	Backing            *Backing           `protobuf:"bytes,252,opt,name=backing,proto3" json:"backing,omitempty"`
+	Payouts            []*Payout          `protobuf:"bytes,253,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -310,6 +312,20 @@ func (x *LedgerSnapshotHeader) GetPendingWithdrawals() []*Withdrawal {
 func (x *LedgerSnapshotHeader) GetPendingApprovals() []*PendingApproval {
 	if x != nil {
 		return x.PendingApprovals
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetBacking() *Backing {
+	if x != nil {
+		return x.Backing
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetPayouts() []*Payout {
+	if x != nil {
+		return x.Payouts
 	}
 	return nil
 }
@@ -675,7 +691,7 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/moves.proto\x1a\x16cervane/v1/types.proto\"\xe9\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/backing.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/moves.proto\x1a\x16cervane/v1/types.proto\"\xe9\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
@@ -683,7 +699,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xfa\a\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xd9\b\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -705,7 +721,9 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\x126\n" +
 	"\tcash_legs\x18\x84\x02 \x01(\v2\x18.cervane.v1.CashLegStateR\bcashLegs\x12H\n" +
 	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
-	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xa9\x01\n" +
+	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\x12.\n" +
+	"\abacking\x18\xfc\x01 \x01(\v2\x13.cervane.v1.BackingR\abacking\x12-\n" +
+	"\apayouts\x18\xfd\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
@@ -765,9 +783,11 @@ var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*ClosePayments)(nil),        // 13: cervane.v1.ClosePayments
 	(*CashLegState)(nil),         // 14: cervane.v1.CashLegState
 	(*Withdrawal)(nil),           // 15: cervane.v1.Withdrawal
-	(*Approval)(nil),             // 16: cervane.v1.Approval
-	(*LedgerCommand)(nil),        // 17: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),         // 18: cervane.v1.LedgerResult
+	(*Backing)(nil),              // 16: cervane.v1.Backing
+	(*Payout)(nil),               // 17: cervane.v1.Payout
+	(*Approval)(nil),             // 18: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 19: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 20: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
@@ -783,14 +803,16 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	14, // 10: cervane.v1.LedgerSnapshotHeader.cash_legs:type_name -> cervane.v1.CashLegState
 	15, // 11: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
 	2,  // 12: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
-	16, // 13: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	17, // 14: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	18, // 15: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 13: cervane.v1.LedgerSnapshotHeader.backing:type_name -> cervane.v1.Backing
+	17, // 14: cervane.v1.LedgerSnapshotHeader.payouts:type_name -> cervane.v1.Payout
+	18, // 15: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	19, // 16: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	20, // 17: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -798,6 +820,7 @@ func file_cervane_v1_ledger_state_proto_init() {
 	if File_cervane_v1_ledger_state_proto != nil {
 		return
 	}
+	file_cervane_v1_backing_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_ledger_proto_init()

@@ -57,7 +57,7 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 	probeCall(ctx, s, label, s.PauseLedger, &pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: ledger})
 	probeCall(ctx, s, label, s.IssueToken,
 		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: owner, LifetimeMs: 1000})
-	probeCall(ctx, s, label, s.RevokeToken, &pb.RevokeTokenRequest{TokenId: d.createID()})
+	probeCall(ctx, s, label, s.RevokeToken, &pb.RevokeTokenRequest{Participant: owner})
 	probeCall(ctx, s, label, s.GetClusterStatus, &pb.GetClusterStatusRequest{})
 
 	probeCall(ctx, s, label, s.GetAccount, account)

@@ -15,6 +15,7 @@
  * @property {string} id
  * @property {string} amount
  * @property {string} beneficiary
+ * @property {string} payoutTotal
  * @property {string} reference
  * @property {number} requestedAtMs
  */

@@ -1,4 +1,4 @@
-// Package pending has the table of a ledger's items that await an operator's decision. It decides nothing.
+// Package pending has the table of a ledger's items that await an operator's decision or a payout. It decides nothing.
 package pending
 
 import (
@@ -39,6 +39,15 @@ func (t *Table[Item]) AddItem(id string, timeMS int64, item *Item) {
 	}
 	position := string(binary.BigEndian.AppendUint64(nil, uint64(timeMS))) + id
 	t.positions[id], t.entries = position, slices.Insert(t.entries, t.findIndex(position), entry[Item]{position, item})
+}
+
+// ReplaceItem stores item at the position of id, or with the time 0 if id is not in the table.
+func (t *Table[Item]) ReplaceItem(id string, item *Item) {
+	if position, isPresent := t.positions[id]; isPresent {
+		t.entries[t.findIndex(position)].item = item
+	} else {
+		t.AddItem(id, 0, item)
+	}
 }
 
 // FindItem returns nil if id is not in the table.

@@ -92,6 +92,18 @@ const (
 	// ClearingServiceListApprovalsProcedure is the fully-qualified name of the ClearingService's
 	// ListApprovals RPC.
 	ClearingServiceListApprovalsProcedure = "/cervane.v1.ClearingService/ListApprovals"
+	// ClearingServiceBindVaultProcedure is the fully-qualified name of the ClearingService's BindVault
+	// RPC.
+	ClearingServiceBindVaultProcedure = "/cervane.v1.ClearingService/BindVault"
+	// ClearingServiceAttestEventsProcedure is the fully-qualified name of the ClearingService's
+	// AttestEvents RPC.
+	ClearingServiceAttestEventsProcedure = "/cervane.v1.ClearingService/AttestEvents"
+	// ClearingServiceGetBackingProcedure is the fully-qualified name of the ClearingService's
+	// GetBacking RPC.
+	ClearingServiceGetBackingProcedure = "/cervane.v1.ClearingService/GetBacking"
+	// ClearingServiceListPayoutsProcedure is the fully-qualified name of the ClearingService's
+	// ListPayouts RPC.
+	ClearingServiceListPayoutsProcedure = "/cervane.v1.ClearingService/ListPayouts"
 	// ClearingServiceWriteBatchProcedure is the fully-qualified name of the ClearingService's
 	// WriteBatch RPC.
 	ClearingServiceWriteBatchProcedure = "/cervane.v1.ClearingService/WriteBatch"
@@ -302,6 +314,14 @@ type ClearingServiceClient interface {
 	DecideApproval(context.Context, *v1.DecideApprovalRequest) (*v1.WriteResult, error)
 	// Lists the writes that await a second operator, ledger by ledger and oldest first. Operators and auditors only.
 	ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error)
+	// Makes a vault on a chain the only source of funds of a ledger that has none, for good. Operators only.
+	BindVault(context.Context, *v1.BindVaultRequest) (*v1.WriteResult, error)
+	// Reports finalized events of a ledger's vault. Only its attestors may, with an auditor's token.
+	AttestEvents(context.Context, *v1.AttestEventsRequest) (*v1.AttestEventsResponse, error)
+	// Returns what a ledger knows of its vault. A participant gets only the vault.
+	GetBacking(context.Context, *v1.GetBackingRequest) (*v1.Backing, error)
+	// Lists what a vault owes, once the log archive has it. Operators and auditors only.
+	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Executes up to 10,000 writes of any kind; those for one ledger apply in order. If one is malformed or
 	// forbidden, the call fails and none applies. Otherwise each has its own result.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
@@ -567,6 +587,34 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceListApprovalsProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("ListApprovals")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		bindVault: connect.NewClient[v1.BindVaultRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceBindVaultProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("BindVault")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		attestEvents: connect.NewClient[v1.AttestEventsRequest, v1.AttestEventsResponse](
+			httpClient,
+			baseURL+ClearingServiceAttestEventsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("AttestEvents")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getBacking: connect.NewClient[v1.GetBackingRequest, v1.Backing](
+			httpClient,
+			baseURL+ClearingServiceGetBackingProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetBacking")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listPayouts: connect.NewClient[v1.ListPayoutsRequest, v1.ListPayoutsResponse](
+			httpClient,
+			baseURL+ClearingServiceListPayoutsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListPayouts")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -975,6 +1023,10 @@ type clearingServiceClient struct {
 	setApprovalThreshold    *connect.Client[v1.SetApprovalThresholdRequest, v1.WriteResult]
 	decideApproval          *connect.Client[v1.DecideApprovalRequest, v1.WriteResult]
 	listApprovals           *connect.Client[v1.ListApprovalsRequest, v1.ListApprovalsResponse]
+	bindVault               *connect.Client[v1.BindVaultRequest, v1.WriteResult]
+	attestEvents            *connect.Client[v1.AttestEventsRequest, v1.AttestEventsResponse]
+	getBacking              *connect.Client[v1.GetBackingRequest, v1.Backing]
+	listPayouts             *connect.Client[v1.ListPayoutsRequest, v1.ListPayoutsResponse]
 	writeBatch              *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
 	writeStream             *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
 	moveFunds               *connect.Client[v1.MoveFundsRequest, v1.Cycle]
@@ -1198,6 +1250,42 @@ func (c *clearingServiceClient) DecideApproval(ctx context.Context, req *v1.Deci
 // ListApprovals calls cervane.v1.ClearingService.ListApprovals.
 func (c *clearingServiceClient) ListApprovals(ctx context.Context, req *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error) {
 	response, err := c.listApprovals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BindVault calls cervane.v1.ClearingService.BindVault.
+func (c *clearingServiceClient) BindVault(ctx context.Context, req *v1.BindVaultRequest) (*v1.WriteResult, error) {
+	response, err := c.bindVault.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AttestEvents calls cervane.v1.ClearingService.AttestEvents.
+func (c *clearingServiceClient) AttestEvents(ctx context.Context, req *v1.AttestEventsRequest) (*v1.AttestEventsResponse, error) {
+	response, err := c.attestEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBacking calls cervane.v1.ClearingService.GetBacking.
+func (c *clearingServiceClient) GetBacking(ctx context.Context, req *v1.GetBackingRequest) (*v1.Backing, error) {
+	response, err := c.getBacking.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPayouts calls cervane.v1.ClearingService.ListPayouts.
+func (c *clearingServiceClient) ListPayouts(ctx context.Context, req *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error) {
+	response, err := c.listPayouts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1713,6 +1801,14 @@ type ClearingServiceHandler interface {
 	DecideApproval(context.Context, *v1.DecideApprovalRequest) (*v1.WriteResult, error)
 	// Lists the writes that await a second operator, ledger by ledger and oldest first. Operators and auditors only.
 	ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error)
+	// Makes a vault on a chain the only source of funds of a ledger that has none, for good. Operators only.
+	BindVault(context.Context, *v1.BindVaultRequest) (*v1.WriteResult, error)
+	// Reports finalized events of a ledger's vault. Only its attestors may, with an auditor's token.
+	AttestEvents(context.Context, *v1.AttestEventsRequest) (*v1.AttestEventsResponse, error)
+	// Returns what a ledger knows of its vault. A participant gets only the vault.
+	GetBacking(context.Context, *v1.GetBackingRequest) (*v1.Backing, error)
+	// Lists what a vault owes, once the log archive has it. Operators and auditors only.
+	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Executes up to 10,000 writes of any kind; those for one ledger apply in order. If one is malformed or
 	// forbidden, the call fails and none applies. Otherwise each has its own result.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
@@ -1974,6 +2070,34 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceListApprovalsProcedure,
 		svc.ListApprovals,
 		connect.WithSchema(clearingServiceMethods.ByName("ListApprovals")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceBindVaultHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceBindVaultProcedure,
+		svc.BindVault,
+		connect.WithSchema(clearingServiceMethods.ByName("BindVault")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceAttestEventsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceAttestEventsProcedure,
+		svc.AttestEvents,
+		connect.WithSchema(clearingServiceMethods.ByName("AttestEvents")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetBackingHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetBackingProcedure,
+		svc.GetBacking,
+		connect.WithSchema(clearingServiceMethods.ByName("GetBacking")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListPayoutsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListPayoutsProcedure,
+		svc.ListPayouts,
+		connect.WithSchema(clearingServiceMethods.ByName("ListPayouts")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -2398,6 +2522,14 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceDecideApprovalHandler.ServeHTTP(w, r)
 		case ClearingServiceListApprovalsProcedure:
 			clearingServiceListApprovalsHandler.ServeHTTP(w, r)
+		case ClearingServiceBindVaultProcedure:
+			clearingServiceBindVaultHandler.ServeHTTP(w, r)
+		case ClearingServiceAttestEventsProcedure:
+			clearingServiceAttestEventsHandler.ServeHTTP(w, r)
+		case ClearingServiceGetBackingProcedure:
+			clearingServiceGetBackingHandler.ServeHTTP(w, r)
+		case ClearingServiceListPayoutsProcedure:
+			clearingServiceListPayoutsHandler.ServeHTTP(w, r)
 		case ClearingServiceWriteBatchProcedure:
 			clearingServiceWriteBatchHandler.ServeHTTP(w, r)
 		case ClearingServiceWriteStreamProcedure:
@@ -2593,6 +2725,22 @@ func (UnimplementedClearingServiceHandler) DecideApproval(context.Context, *v1.D
 
 func (UnimplementedClearingServiceHandler) ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListApprovals is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) BindVault(context.Context, *v1.BindVaultRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.BindVault is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) AttestEvents(context.Context, *v1.AttestEventsRequest) (*v1.AttestEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.AttestEvents is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetBacking(context.Context, *v1.GetBackingRequest) (*v1.Backing, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetBacking is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListPayouts is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error) {

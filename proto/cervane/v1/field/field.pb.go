@@ -68,6 +68,8 @@ const (
 	LedgerEventWithdrawal        = 8
 	LedgerEventApproval          = 9
 	LedgerEventApprovalThreshold = 10
+	LedgerEventVaultID           = 11
+	LedgerEventChain             = 12
 	LedgerEventActor             = 7
 )
 
@@ -108,6 +110,8 @@ const (
 	LedgerQueryResultHasPendingWithdrawal  = 252
 	LedgerQueryResultWithdrawals           = 250
 	LedgerQueryResultApprovals             = 251
+	LedgerQueryResultBacking               = 253
+	LedgerQueryResultPayouts               = 254
 	LedgerQueryResultOperatorActions       = 70
 	LedgerQueryResultMemberNotes           = 71
 	LedgerQueryResultDay                   = 60

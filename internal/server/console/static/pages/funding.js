@@ -94,8 +94,8 @@ export function createWithdrawalsPage(parameters) {
     const response = await readListPage('ListWithdrawals',
       {...getListRequest(parameters), ledger: Number(parameters.get('ledger'))});
     /** @param {Withdrawal} withdrawal */
-    const createDecision = ({ledger, participant, id, amount, beneficiary}) => panel.createButtons('DecideWithdrawal',
-      {ledger, participant, id}, `the payout of ${formatMoney(ledger, amount)} from ${participant} to ${beneficiary}`,
+    const createDecision = ({ledger, participant, id, amount, beneficiary, payoutTotal}) => payoutTotal !== '0'
+      ? 'The vault pays it.' : panel.createButtons('DecideWithdrawal', {ledger, participant, id}, `the payout of ${formatMoney(ledger, amount)} from ${participant} to ${beneficiary}`,
       [['Confirm', 'WITHDRAWAL_STATE_CONFIRMED'], ['Void', 'WITHDRAWAL_STATE_VOIDED']]);
     return createPagedCard(`${response.withdrawals.length} shown`, {page, parameters}, response, createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},

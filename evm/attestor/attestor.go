@@ -1,0 +1,117 @@
+// Package attestor connects a ledger to its vault: it reports the vault's finalized events to the ledger, and signs the
+// ledger's payouts for the vault. It stores nothing, so it may be killed at any time. Two of three must agree on each.
+package attestor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/evm/chain"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const stepTimeout = 2 * time.Minute
+
+// ErrOtherCluster means that the gateway belongs to a restored or another cluster, whose payouts may repeat earlier ones.
+var ErrOtherCluster = errors.New("the cluster is not the one that this attestor serves")
+
+// Attestor is one of a vault's three. It is not safe for concurrent use.
+type Attestor struct {
+	// API has an auditor's token for Name.
+	API       *client.Client
+	Name      string
+	Ledger    uint32
+	ClusterID string
+	Adapter   chain.Adapter
+
+	// startState is nil until the vault has been read.
+	startState *chain.State
+}
+
+// Run takes a step in each interval, and passes its error, or nil, to onStep. It returns when ctx ends, or with an error
+// that no retry cures.
+func (a *Attestor) Run(ctx context.Context, interval time.Duration, onStep func(error)) error {
+	for {
+		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+		err := a.reportEvents(stepCtx)
+		if !isPermanent(err) {
+			err = errors.Join(err, a.signPayouts(stepCtx))
+		}
+		cancel()
+		if isPermanent(err) || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		onStep(err)
+		wait.SleepUnlessDone(ctx, interval)
+	}
+}
+
+func isPermanent(err error) bool {
+	apiError, _ := errors.AsType[*pb.Error](err)
+	return errors.Is(err, chain.ErrFinalityViolated) || errors.Is(err, ErrOtherCluster) ||
+		apiError.GetCode() == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED || apiError.GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+}
+
+func (a *Attestor) reportEvents(ctx context.Context) error {
+	backing, err := a.API.GetBacking(ctx, &pb.GetBackingRequest{Ledger: a.Ledger})
+	if err != nil {
+		return err
+	}
+	// Two reports must be equal, so each attestor shortens its own to the shortest of the others.
+	limit := uint64(swap.MaxAttestedEvents)
+	for _, report := range backing.Attestations {
+		if report.Attestor != a.Name {
+			limit = min(limit, report.LastSequence-backing.LastEvent.GetSequence())
+		}
+	}
+	events, err := a.Adapter.ReadEvents(ctx, backing.LastEvent, int(limit))
+	if err != nil || len(events) == 0 {
+		return err
+	}
+	digest := pb.ExtendChainDigest(backing.EventsSha256, events)
+	if slices.ContainsFunc(backing.Attestations, func(report *pb.Attestation) bool {
+		return report.Attestor == a.Name && bytes.Equal(report.EventsSha256, digest)
+	}) {
+		return nil
+	}
+	_, err = a.API.AttestEvents(ctx, &pb.AttestEventsRequest{Ledger: a.Ledger, Events: events})
+	return err
+}
+
+func (a *Attestor) signPayouts(ctx context.Context) error {
+	if a.startState == nil {
+		state, err := a.Adapter.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		a.startState = &state
+	}
+	var payouts []*pb.Payout
+	for request := (&pb.ListPayoutsRequest{Ledger: a.Ledger}); ; {
+		page, err := a.API.ListPayouts(ctx, request)
+		if err != nil {
+			return err
+		}
+		if vault := page.Backing.Vault.Id; page.ClusterId != a.ClusterID || vault != a.Adapter.DescribeVault().Id {
+			return fmt.Errorf("%w: it has cluster_id=%s and vault=%s", ErrOtherCluster, page.ClusterId, vault)
+		}
+		// A restored ledger must first learn of every payout that it has forgotten.
+		if page.Backing.LastEvent.GetSequence() < a.startState.LastSequence {
+			return nil
+		}
+		if payouts, request.PageToken = append(payouts, page.Payouts...), page.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	if len(payouts) == 0 {
+		return nil
+	}
+	return a.Adapter.SubmitPayouts(ctx, payouts)
+}

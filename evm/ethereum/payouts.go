@@ -1,0 +1,105 @@
+package ethereum
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// A transaction has at most payoutsPerTransaction payouts, and gas for all to be paid, because another attestor's
+	// signatures may arrive before it.
+	payoutsPerTransaction = 100
+	gasPerPayout          = 120_000
+	baseGas               = 300_000
+)
+
+// Signer sends an attestor's transactions. It has one unmined transaction at a time, and always uses the chain's own count
+// as the nonce, so a dropped or reorganised transaction leaves no gap. No other program may use its key meanwhile.
+type Signer struct {
+	Key *ecdsa.PrivateKey
+	// MaxFeePerGas is in wei.
+	MaxFeePerGas *big.Int
+	// ResendInterval is how long a transaction may stay unmined before it is replaced, with higher fees.
+	ResendInterval time.Duration
+
+	// These describe the last attempt to send a transaction. feeCap is nil before the first.
+	nonce       uint64
+	sentAt      time.Time
+	feeCap, tip *big.Int
+}
+
+// SubmitPayouts implements chain.Adapter.
+func (v *Vault) SubmitPayouts(ctx context.Context, payouts []*pb.Payout) error {
+	signer, sender := v.Signer, crypto.PubkeyToAddress(v.Signer.Key.PublicKey)
+	nonce, err := v.node.NonceAt(ctx, sender, nil)
+	if err != nil {
+		return fmt.Errorf("read the nonce: %w", err)
+	}
+	isReplacement := signer.feeCap != nil && nonce == signer.nonce
+	if isReplacement && time.Since(signer.sentAt) < signer.ResendInterval {
+		return nil
+	}
+	for batch := range slices.Chunk(payouts, payoutsPerTransaction) {
+		recipients, totals := make([]common.Address, len(batch)), make([]uint64, len(batch))
+		for index, payout := range batch {
+			recipients[index], totals[index] = common.HexToAddress(payout.Address), uint64(payout.OrderedTotal)
+		}
+		changeCount, err := CallMethod[*big.Int](v.Contract, &bind.CallOpts{Context: ctx, From: sender}, "signPayouts", recipients, totals)
+		if err != nil {
+			return err
+		}
+		if changeCount.Sign() == 0 {
+			continue
+		}
+		if err := signer.selectFees(ctx, v.node, isReplacement); err != nil {
+			return err
+		}
+		signer.nonce, signer.sentAt = nonce, time.Now()
+		options := v.node.NewTransactor(ctx, signer.Key)
+		options.Nonce, options.GasLimit = new(big.Int).SetUint64(nonce), uint64(baseGas+gasPerPayout*len(batch))
+		options.GasFeeCap, options.GasTipCap = signer.feeCap, signer.tip
+		_, err = v.SendTransaction(options, "signPayouts", recipients, totals)
+		return err
+	}
+	return nil
+}
+
+// selectFees outbids the last attempt if isReplacement. After a restart, that attempt is unknown, and the node's refusals
+// raise the fees.
+func (s *Signer) selectFees(ctx context.Context, node *Node, isReplacement bool) error {
+	header, err := node.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return fmt.Errorf("read the latest block: %w", err)
+	}
+	if header.BaseFee == nil || header.BaseFee.Cmp(s.MaxFeePerGas) > 0 {
+		return fmt.Errorf("base_fee=%s wei, expected at most max_fee=%s", header.BaseFee, s.MaxFeePerGas)
+	}
+	tip, err := node.SuggestGasTipCap(ctx)
+	if err != nil {
+		return fmt.Errorf("read the priority fee: %w", err)
+	}
+	feeCap := new(big.Int).Add(new(big.Int).Lsh(header.BaseFee, 1), tip)
+	if isReplacement {
+		feeCap, tip = raiseFee(s.feeCap, feeCap), raiseFee(s.tip, tip)
+	}
+	s.feeCap = slices.MinFunc([]*big.Int{feeCap, s.MaxFeePerGas}, (*big.Int).Cmp)
+	s.tip = slices.MinFunc([]*big.Int{tip, s.feeCap}, (*big.Int).Cmp)
+	return nil
+}
+
+// raiseFee returns at least suggested, and an eighth more than previous. Nodes require a tenth.
+func raiseFee(previous, suggested *big.Int) *big.Int {
+	raised := new(big.Int).Rsh(previous, 3)
+	raised.Add(raised, previous).Add(raised, common.Big1)
+	return slices.MaxFunc([]*big.Int{raised, suggested}, (*big.Int).Cmp)
+}

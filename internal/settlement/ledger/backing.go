@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A backed ledger issues funds only for the deposits in its vault that two attestors have reported, and every withdrawal
+// becomes a payout. The ledger knows no chain: it has only names, addresses and amounts. See journal/decisions/vault.md.
+
+const (
+	attestorCount        = 3
+	maxExcludedAddresses = 16
+)
+
+// bindVault is final.
+func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
+	if rejection := cmp.Or(l.checkNotRetired(), l.checkPaymentsAllowed(), l.checkCompleted("")); rejection != nil {
+		return rejection
+	}
+	if err := validateVault(vault); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	switch {
+	case proto.Equal(l.backing.GetVault(), vault):
+		return &pb.LedgerResult{Duplicate: true}
+	case l.backing != nil:
+		return newRejection(pb.ErrorCode_ERROR_CODE_ALREADY_DECIDED, "ledger=%d has vault=%q", l.config.ID, l.backing.Vault.Id)
+	case l.getFreeSupply() != swap.Supply:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"ledger=%d has funds=%d that no vault backs, expected 0", l.config.ID, swap.Supply-l.getFreeSupply())
+	}
+	l.backing = &pb.Backing{Vault: vault}
+	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_VaultId{VaultId: vault.Id}})
+	return &pb.LedgerResult{}
+}
+
+func validateVault(vault *pb.Vault) *pb.Error {
+	err := cmp.Or(swap.ValidateID("vault.id", vault.GetId()), swap.ValidateID("address_pattern", vault.GetAddressPattern()),
+		swap.ValidateAmount("min_payout", vault.GetMinPayout()))
+	for _, name := range slices.Concat(vault.GetAttestors(), vault.GetExcludedAddresses()) {
+		err = cmp.Or(err, swap.ValidateID("an attestor or an address", name))
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := regexp.Compile(vault.AddressPattern); err != nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "address_pattern=%q is no regular expression", vault.AddressPattern)
+	}
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(vault.Attestors))))
+	if len(vault.Attestors) != attestorCount || distinctCount != attestorCount || len(vault.ExcludedAddresses) > maxExcludedAddresses {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"attestor_count=%d and excluded_address_count=%d, expected %d distinct names and at most %d addresses",
+			len(vault.Attestors), len(vault.ExcludedAddresses), attestorCount, maxExcludedAddresses)
+	}
+	return nil
+}
+
+// attestEvents records the report of the current actor, and applies its events if another attestor has reported the same.
+// It is idempotent, and a stale report at most replaces a newer one, so it needs no request ID.
+func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
+	attestor := l.describeActor().Subject
+	if !slices.Contains(l.backing.GetVault().GetAttestors(), attestor) {
+		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%q is no attestor of ledger=%d", attestor, l.config.ID)
+	}
+	if l.isActorDelegated {
+		return &pb.LedgerResult{Error: newDelegationError("report a vault's events")}
+	}
+	if err := swap.ValidateChainEvents(command.Events); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	if rejection := l.checkPaymentsAllowed(); rejection != nil {
+		return rejection
+	}
+	if command.Events[0].Sequence != l.backing.LastEvent.GetSequence()+1 {
+		return accepted
+	}
+	lastEvent, next := command.Events[len(command.Events)-1], proto.CloneOf(l.backing)
+	report := &pb.Attestation{
+		Attestor: attestor, LastSequence: lastEvent.Sequence, EventsSha256: pb.ExtendChainDigest(next.EventsSha256, command.Events),
+	}
+	next.Attestations = slices.DeleteFunc(next.Attestations, func(other *pb.Attestation) bool { return other.Attestor == attestor })
+	if !slices.ContainsFunc(next.Attestations, func(other *pb.Attestation) bool { return bytes.Equal(other.EventsSha256, report.EventsSha256) }) {
+		next.Attestations, l.backing = append(next.Attestations, report), next
+		return accepted
+	}
+	if rejection := l.checkDepositsFit(command.Events); rejection != nil {
+		return rejection
+	}
+	next.Attestations, next.LastEvent, next.EventsSha256, l.backing = nil, lastEvent, report.EventsSha256, next
+	// The effects are the cluster's own, not those of the attestor that came second.
+	defer l.setActor(l.actor)
+	l.setActor(wire.Actor{})
+	for _, event := range command.Events {
+		l.applyChainEvent(event, slices.Contains(command.UnknownNames, event.Participant))
+	}
+	l.confirmPaidWithdrawals()
+	return accepted
+}
+
+// checkDepositsFit keeps every total within the supply. A vault has the same limit.
+func (l *Ledger) checkDepositsFit(events []*pb.ChainEvent) *pb.LedgerResult {
+	rest := swap.Supply - l.backing.DepositedTotal
+	for _, event := range events {
+		if rest -= event.Deposit; rest < 0 {
+			return rejectLargeDeposit(l.config.ID, event.Deposit, rest+event.Deposit)
+		}
+	}
+	return nil
+}
+
+// applyChainEvent modifies l.backing, which no query or snapshot has yet. A deposit that no member can get goes back.
+func (l *Ledger) applyChainEvent(event *pb.ChainEvent, isUnknownName bool) {
+	l.backing.DepositedTotal += event.Deposit
+	if event.Deposit == 0 {
+		l.recordPayment(event.Address, event.PaidTotal)
+	} else if isUnknownName || l.isRetired() || !l.creditDeposit(event) {
+		l.orderPayout(event.Address, event.Deposit)
+	}
+	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Chain{Chain: event}})
+}
+
+func (l *Ledger) creditDeposit(event *pb.ChainEvent) (isCredited bool) {
+	if swap.ValidateParticipant("participant", event.Participant) != nil {
+		return false
+	}
+	payee, rejection := l.openAccount(event.Participant)
+	if rejection == nil {
+		l.moveFunds(transfer{
+			requestID: fmt.Sprint("chain-", event.Sequence), payer: l.accounts.FindNumber(swap.Issuer), payee: payee, amount: event.Deposit,
+		})
+	}
+	return rejection == nil
+}
+
+// checkBackedTransfer returns the rejection of a deposit or a withdrawal that the ledger's vault, if any, does not allow.
+func (l *Ledger) checkBackedTransfer(command *pb.TransferCommand) *pb.LedgerResult {
+	const invalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	vault, address := l.backing.GetVault(), strings.ToLower(command.Beneficiary)
+	if vault == nil || command.Payer != swap.Issuer && command.Payee != swap.Issuer {
+		return nil
+	}
+	if command.Payer == swap.Issuer {
+		return newRejection(invalid, "ledger=%d is funded only by deposits in vault=%q", l.config.ID, vault.Id)
+	}
+	isAddress, _ := regexp.MatchString("^(?:"+vault.AddressPattern+")$", address)
+	switch {
+	case !isAddress || address == "" || slices.Contains(vault.ExcludedAddresses, address):
+		return newRejection(invalid, "beneficiary=%q, but a withdrawal from ledger=%d needs an address that vault=%q can pay",
+			command.Beneficiary, l.config.ID, vault.Id)
+	case command.Amount < vault.MinPayout:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=%d is below min_payout=%d", command.Amount, vault.MinPayout)
+	case l.payouts.all.FindItem(address) == nil && l.payouts.all.GetCount() >= maxPayoutAddresses:
+		return newRejection(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
+			"ledger=%d has paid its maximum of %d addresses; use an earlier one", l.config.ID, maxPayoutAddresses)
+	}
+	return nil
+}
