@@ -12,6 +12,8 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/operator/usage"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -50,7 +52,8 @@ func executeValueDate(ctx context.Context, s *session) error {
 }
 
 func (c *invoiceCluster) measureNetting(ctx context.Context, dueAtMS int64) error {
-	pairs := &pairSeries{invoiceCluster: c}
+	pairs, meter := &pairSeries{invoiceCluster: c}, usage.StartMeter(ctx, c.local.Access)
+	defer meter.Stop()
 	pairCtx, stopPairs := context.WithCancel(ctx)
 	defer stopPairs()
 	var posting errgroup.Group
@@ -73,6 +76,10 @@ func (c *invoiceCluster) measureNetting(ctx context.Context, dueAtMS int64) erro
 	c.AddFigure("netted after", float64(netted.TimeMs-dueAtMS)/1000, "s")
 	c.AddFigure("legs settled", float64(netted.ClaimedLegCount), "")
 	c.AddFigure("invoices discharged", float64(netted.DischargedObligationCount), "")
+	report := meter.GetUsage(ctx)
+	for _, role := range []config.Role{config.RoleLedger, config.RoleFinder, config.RoleCoordinator} {
+		c.AddFigure(string(role)+"'s CPU", report.ByRole[role].CPUSeconds, "s")
+	}
 	c.addLatencyFigures("unrelated post", pairs.postLatencies)
 	c.addLatencyFigures("unrelated pair", pairs.settlementLatencies)
 	return nil
