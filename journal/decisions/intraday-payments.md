@@ -58,3 +58,6 @@ count and amount exactly, and a deposit paid a chain of 20 debts in its own entr
 
 `BenchmarkIntradayEntry` posts 100 debts in each entry among 40,000 uniformly random accounts, whose chains are long. An entry takes 0.47 ms without an opt-in, 0.41 ms with
 one, and 3.6 ms with all, in which it makes 229 payments. A preview of a million such debts takes 2.3 s with scarce funds, and 6.0 s with more.
+
+An ordinary post has the same bytes as before. Its time in `BenchmarkApply`, as the median of nine alternating runs, went from 2,415 to 2,317 ns with the commit of the settings and
+extensions, and from 2,359 to 2,455 ns with that of the rounds. The runs of one commit span 10 to 20%, so this machine cannot resolve a change of 2%.
