@@ -15,8 +15,28 @@ What remains is acyclic, and a provider closes each path with one payment at its
 when a later round flows the other way.
 
 **Why it takes rounds.** A member's spare cash is mostly what it has just received. So a close alternates payments on every ledger with one round of moves, until the plan is empty.
-Spare cash goes first to the ledgers on which even all receipts would not suffice, and then to the remaining debts, whose payment those receipts may be waiting for.
+The first 10 rounds move cash only to the ledgers on which even all receipts would not suffice. Later ones also serve the remaining debts, whose payment those receipts may be waiting for.
 
-**A close ends.** It moves cash only for the debts that were posted before its first round. It stops after 150 rounds, or after a minute in which no move has settled.
+**A close ends.** It moves cash only for the debts that were posted before its first round. It stops after 100 rounds, or after a minute in which no move has settled.
+A few cents can turn a large cycle of debts across ledgers indefinitely: one run used all of 150 rounds and 173 s on that. So after 20 rounds a close skips a swap that covers less than a tenth of each member's shortfall.
 
 **During the day** the same plan runs once a second for the accounts with `always`, and less often while reading the debts takes over 100 ms.
+
+## Measurements
+
+The day above has 40,000 members on 14 ledgers. Each deposits its net debit, divided among its ledgers, and one provider has equal cash on every ledger.
+
+On a cluster with one replica a group, on 4 shared cores, all cash was 1.099 times the bound. The close left 37 debts unpaid, under 0.0005% of the posted value, against 13.7% before.
+Its moves took 50 rounds, 129,417 swaps and 66 s. No ledger used more than 53% of the provider's cash in the end.
+
+The planner alone, with the close's payments and no cycles, gave these shares of unpaid value:
+
+| Provider's cash / bound | Every debt from the first round | First 10 rounds net of receipts |
+|---|---|---|
+| 0 | 1.08% | |
+| 1% | 0.68% | |
+| 3% | 0.27% | 0.38% |
+| 6% | 0.031% | 0.00007% |
+| 9.9% | 0.0002% | |
+
+Skipping small moves by the member's spare cash failed where the provider was the limit, so the rule compares the swap's amount.

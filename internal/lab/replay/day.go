@@ -222,8 +222,8 @@ func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS i
 	case d.Pool != nil:
 		return workload.ParseScheduledMS(cycle.SubmissionId)
 	case slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return len(leg.Allocations) == 0 || leg.GetPurpose() != nil }):
-		// A found cycle that was refused names only pairs, and a move or a trade no obligation.
-		return cycle.SubmittedAtMs - startMS
+		// A found cycle that was refused names only pairs, and a move or a trade no obligation. A derived outcome has no submitted_at_ms.
+		return max(cycle.SubmittedAtMs-startMS, 0)
 	case d.postings != nil:
 		return d.postings.findLastAtMS(cycle.Legs)
 	}
