@@ -39,6 +39,10 @@ In 13 runs with the shorter lease there were 13 takeovers, none of them false. O
 
 ## A killed holder
 
-A standby now watches its connection to the holder. If that ends and the address then refuses a new one, the process has exited. The standby releases the lease in the holder's name and
+A standby now watches its connection to the holder. If that ends and the address then refuses a new one, the process has exited. After the slowest commit delay and 150 ms, the standby releases the lease in the holder's name and
 acquires it in the same batch, and shortens its lag to the time since the exit, plus 50 ms. Only the end of a working connection starts the probe, so a cut link cannot make two finders take the lease from each other in turn.
 A power loss, a pause or a cut link still waits for the lease.
+
+The first version did not wait, and was active 15 ms after it saw the exit. At 260,000 postings/s on 32 cores the p99 of that second stayed at 1.23 s, but 9,408 cycles were refused: it planned debts that its
+predecessor's cycles had taken and no ledger had granted yet. A refused cycle is planned again after 500 ms, so the longest took 2.3 to 2.5 s, against 2.0 s with the lease alone. The version that waits has not been measured under load.
+It can gain only 100 to 200 ms on the standard profile, so **the target of 1.5 s is missed**: without a fault the longest cycle already takes 1.4 s.

@@ -8,8 +8,21 @@ thresholds were chosen to save wake-ups at low rates. Allocation was 0.2 s, all 
 
 ## Changes
 
-The netting window is filled, and emptied arcs are freed, beside the application of events. The graph is copied in 16 parts. Events, links and sweeps get two to four times as many workers.
-On four busy cores, planning 6 s of traffic took 5.2 and 5.8 s with all changes, against 7.3 and 6.3 s without.
+`bench/netting -shape tiered -rate 420000 -duration 8s -workers 16` ran with seeds 771 to 773 on 32 cores. The seven variants of a seed ran side by side, and the host withheld some CPU, so compare only within a seed.
+Wall time is that of the planning goroutine, with the loading of the accounts. CPU is that of applying, planning and jobs.
+
+| Change alone | Wall, s | CPU, s | Legs a discharge |
+|---|---|---|---|
+| None | 8.9, 12.7, 6.6 | 12.9, 18.0, 10.4 | 2.06-2.08 |
+| Fill the window and free arcs beside the events | 8.9, 12.6, 6.6 | 13.2, 18.6, 10.3 | 2.06-2.08 |
+| Copy the graph in 16 parts | 8.8, 12.9, 6.5 | 13.4, 19.8, 10.4 | 2.06-2.08 |
+| Two to four times the workers for events, links and sweeps | 7.9, 11.0, 5.9 | 18.3, 24.4, 14.4 | 2.06-2.08 |
+| Sweeps every 300 ms | 8.5, 12.0, 6.1 | 13.2, 17.8, 9.5 | 2.02-2.03 |
+| Wider routes | 9.3, 13.3, 6.6 | 14.2, 19.9, 10.5 | 2.04-2.05 |
+| All | 7.5, 10.1, 5.4 | 19.3, 24.8, 15.3 | 1.98-1.99 |
+
+The first two gain nothing measurable alone, when few workers run. More workers cost about 0.6 cores, probably in spinning for the commit lock. The value falls by 0.12 to 0.19%.
+On a cluster with its data on a tmpfs, one run of 20 s at 420,000 postings/s had the goroutine 83-84% busy at up to 208,000 cycles/s, with a worst p99 of 1.6 s and 4 idle cores. It was stopped without an audit.
 
 Passes that run wholly beside the events were not built. Half of a pass reads only the snapshot, but the other half commits against the live graph, and its proof that no cycle is left
 needs each commit's result. A snapshot with amounts would be stale within milliseconds at the dealers, and every failed path would wait for the next sweep.

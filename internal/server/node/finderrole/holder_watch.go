@@ -20,6 +20,8 @@ const (
 	// and end before shard 1 answers again if its leader has failed with the holder.
 	maxRenewalAge      = 2 * finder.LeaseInterval
 	holderProbeTimeout = 4 * finder.LeaseInterval
+	// grantMargin covers the way of a submission through its shard, and of its grant to a finder.
+	grantMargin = 150 * time.Millisecond
 )
 
 // renewal is a state of the lease, and the time at which this finder first saw it.
@@ -77,14 +79,23 @@ func (r *Role) watchExits(ctx context.Context) error {
 	}
 }
 
+// getGrantDelay returns the time until the view has the legs that an exited holder had submitted. A finder that
+// planned sooner would take the same debts, and its refused cycles would be later than any that had waited.
+func (r *Role) getGrantDelay() time.Duration {
+	return r.config.GetSettings().MaxCommitDelay + grantMargin
+}
+
 func (r *Role) watchExit(ctx context.Context, peer config.NodeID) {
 	for r.config.WaitForExit(ctx, peer) {
-		if last := r.renewal.Load(); last != nil && last.holder == peer.String() {
-			r.config.Logger.Info("the active finder's process has exited", "holder", last.holder)
-			select {
-			case r.exitedHolders <- last.holder:
-			default:
-			}
+		last, grantDelay := r.renewal.Load(), r.getGrantDelay()
+		if last == nil || last.holder != peer.String() || grantDelay >= finder.LeaseDuration {
+			continue
+		}
+		r.config.Logger.Info("the active finder's process has exited", "holder", last.holder)
+		wait.SleepUnlessDone(ctx, grantDelay)
+		select {
+		case r.exitedHolders <- last.holder:
+		default:
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (r *Role) renewLease(ctx context.Context) error {
 			r.leasePolls.addSample(time.Since(dueAt))
 		}
 		if holdsLease && exitedHolder != "" {
-			r.holderExitedAt.Store(&dueAt)
+			r.holderExitedAt.Store(new(dueAt.Add(-r.getGrantDelay())))
 		}
 		r.setActive(holdsLease)
 	}
