@@ -51,6 +51,7 @@
 - [Plan and bound with the hop limit](hop-limit.md)
 - [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)
 - [A replica is ready only while it applies entries](hung-disk.md)
+- [A close follows the day's work](incremental-close.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Every entry ends with a round of payments](intraday-payments.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)

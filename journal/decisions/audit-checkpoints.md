@@ -41,3 +41,12 @@ retained days again. The statements of the last verified day, whose digests cove
 
 ## Numbers
 
+One ledger with 1 million members and 12 million open debts, on four cores of a busy machine, one run each:
+
+| Audit | Duration | CPU time | Peak memory |
+|---|---|---|---|
+| The first, which also writes the checkpoint | 244 s | 161 s | 6.7 GiB |
+| After 100,000 further posts and a close | 27 s | 11 s | 1.1 GiB |
+
+The second still reads every account, for the final state and for two days' statements. The first holds every open debt, as an audit without a checkpoint does.
+Open trades are in the blob, so their cost follows their number.
