@@ -31,7 +31,7 @@ One ledger with one replica and 1 million members, on four cores of a machine wi
 
 | 24 million forward-dated debts; seconds | The day of their posts | A later day | With `--pay-due` |
 |---|---|---|---|
-| Release 0.4.0, in an earlier run on this machine | 85 | not measured | 234 |
+| Release 0.4.0, in an earlier run, also on four busy cores | 85 | not measured | 234 |
 | Only the due debts are listed, but the ledger scans all in memory | 40 | 20 | 34 |
 | The ledger keeps them on disk (with 12 million) | 16 | 2.7 | 2.4 |
 | The ledger also leaves the posts out of the journal's pages | 9.2 | 2.1 | 1.8 |

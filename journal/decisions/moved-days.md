@@ -12,7 +12,7 @@ new replica, log archive and full backup copies all of it.
 | The operator exports, and then deletes with a command | Members could no longer read those days, and nothing would check the export first. |
 | Gateways write to the store themselves | The only process that faces the members would hold the backup's key and credentials, and a directory exists only on the host of `archive-1`. |
 | `archive-1` reads the ledgers and moves the days | It would need the ledgers' clients and the archive's format, and gateways would need a way to read through it anyway. |
-| Gateways move and read, through three calls to `archive-1` | Chosen. Old statements then need that one node, which is replaced automatically. |
+| Gateways move and read, through three calls to `archive-1` | Chosen. Old statements then need that one node. |
 
 An object is one record of the ledger's archive stream, about 1 MiB, so the stored index and its digests stay valid unchanged. One object for each block would
 be 25 times as many. A name has the day's digest, because a restore can close one date twice.
