@@ -36,4 +36,4 @@ None of the rejected ones was built.
 
 ## Cost
 
-The ledger of the second side does not know the trade. So it can be retired while the trade is open, which then needs a cancellation, and automatic moves do not fund trades.
+The ledger of the second side does not know the trade. So the gateway asks the other ledgers before a retirement, a trade that is posted for a retired second ledger can only be cancelled, and automatic moves do not fund trades.

@@ -91,7 +91,7 @@ func (l *Ledger) readTrades(query *pb.TradesQuery, result *pb.LedgerQueryResult)
 	view, timeMS := l.cashLegs.trades.CaptureView(), l.timeMS
 	isMatch := func(trade *pb.Trade) bool {
 		return (query.Participant == "" || query.Participant == trade.First.Payer || query.Participant == trade.Second.Payer) &&
-			trade.State == cmp.Or(query.State, trade.State) &&
+			trade.State == cmp.Or(query.State, trade.State) && trade.Second.Ledger == cmp.Or(query.SecondLedger, trade.Second.Ledger) &&
 			(query.ReadyBeforeMs == 0 || isTradeReady(trade, timeMS) && trade.PendingSliceCount == 0 && trade.MatchedAtMs < query.ReadyBeforeMs)
 	}
 	return func(history machine.HistoryReader) error {

@@ -734,6 +734,7 @@ type TradesQuery struct {
 	ReadyBeforeMs int64  `protobuf:"varint,4,opt,name=ready_before_ms,json=readyBeforeMs,proto3" json:"ready_before_ms,omitempty"`
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken     []byte `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	SecondLedger  uint32 `protobuf:"varint,7,opt,name=second_ledger,json=secondLedger,proto3" json:"second_ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +811,13 @@ func (x *TradesQuery) GetPageToken() []byte {
 	return nil
 }
 
+func (x *TradesQuery) GetSecondLedger() uint32 {
+	if x != nil {
+		return x.SecondLedger
+	}
+	return 0
+}
+
 var File_cervane_v1_trades_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_trades_proto_rawDesc = "" +
@@ -880,7 +888,7 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"\x12ListTradesResponse\x12)\n" +
 	"\x06trades\x18\x01 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
-	"\x13unreachable_ledgers\x18\x03 \x03(\rR\x12unreachableLedgers\"\xe2\x01\n" +
+	"\x13unreachable_ledgers\x18\x03 \x03(\rR\x12unreachableLedgers\"\x87\x02\n" +
 	"\vTradesQuery\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.cervane.v1.TradeKeyR\x03key\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12,\n" +
@@ -888,7 +896,8 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"\x0fready_before_ms\x18\x04 \x01(\x03R\rreadyBeforeMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\fR\tpageToken*\x91\x01\n" +
+	"page_token\x18\x06 \x01(\fR\tpageToken\x12#\n" +
+	"\rsecond_ledger\x18\a \x01(\rR\fsecondLedger*\x91\x01\n" +
 	"\n" +
 	"TradeState\x12\x1b\n" +
 	"\x17TRADE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +

@@ -598,6 +598,11 @@ func (m *TradesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SecondLedger != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondLedger))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
 		copy(dAtA[i:], m.PageToken)
@@ -900,6 +905,9 @@ func (m *TradesQuery) SizeVT() (n int) {
 	l = len(m.PageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SecondLedger != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondLedger))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2659,6 +2667,25 @@ func (m *TradesQuery) UnmarshalVT(dAtA []byte) error {
 				m.PageToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondLedger", wireType)
+			}
+			m.SecondLedger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondLedger |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,9 @@ func (s *Service) RetireLedger(ctx context.Context, request *pb.RetireLedgerRequ
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkNoSecondSides(ctx, request.Ledger); err != nil {
+		return nil, err
+	}
 	result := ledger.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Retire{Retire: &pb.RetireCommand{}}})
 	// An earlier version refuses the command as unknown.
 	if result.Error.GetCode() == apierror.InvalidArgument && ledger.Client.GetVersion() < machine.VersionRetirement {
@@ -25,4 +28,19 @@ func (s *Service) RetireLedger(ctx context.Context, request *pb.RetireLedgerRequ
 	}
 	access.LogAction(ctx, s.config.Logger, "ledger retired", "ledger", request.Ledger)
 	return &pb.RetireLedgerResponse{}, nil
+}
+
+// checkNoSecondSides fails if a lower-numbered ledger keeps an open trade with a side on the ledger with number.
+func (s *Service) checkNoSecondSides(ctx context.Context, number uint32) *pb.Error {
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: &pb.TradesQuery{SecondLedger: number, Limit: 1}}}
+	for _, keeper := range s.groups.Ledgers[:min(int(number)-1, len(s.groups.Ledgers))] {
+		// The previous release does not know the query, and has no trades.
+		if result, err := keeper.ExecuteQuery(ctx, query); err != nil && err.Code != apierror.InvalidArgument {
+			return err
+		} else if len(result.GetTrades()) > 0 {
+			return pb.NewError(apierror.InvalidArgument, "ledger=%d is not retired, because the open trade id=%q of ledger=%d has a side on it",
+				number, result.Trades[0].Id, keeper.Number)
+		}
+	}
+	return nil
 }

@@ -32,8 +32,7 @@ func DecodeCycle(result *pb.SubmitResult) *pb.Cycle {
 	return cycle
 }
 
-// FindCycle returns the cycle with submissionID as the caller may see it, or nil if no group that answers knows one.
-func (s *Service) FindCycle(ctx context.Context, submissionID string) *pb.Cycle {
-	cycle, _ := s.getVisibleCycle(ctx, &pb.GetCycleRequest{SubmissionId: submissionID})
-	return cycle
+// FindCycle returns the cycle with submissionID as the caller may see it. The error is NOT_FOUND only if every group has answered.
+func (s *Service) FindCycle(ctx context.Context, submissionID string) (*pb.Cycle, *pb.Error) {
+	return s.getVisibleCycle(ctx, &pb.GetCycleRequest{SubmissionId: submissionID})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
@@ -70,6 +71,8 @@ func TestRequestedMove(t *testing.T) {
 		pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH, "EUR")
 	apitest.ExpectError(t, apitest.GetError(alice.MoveFunds(ctx,
 		&pb.MoveFundsRequest{Participant: "bank", FromLedger: 1, ToLedger: 2, Amount: 1, RequestId: "theft"})), apierror.PermissionDenied)
+	apitest.ExpectError(t, apitest.GetError(f.Operator.MoveFunds(ctx,
+		&pb.MoveFundsRequest{Participant: "Alice", FromLedger: 1, ToLedger: 2, Amount: 1, RequestId: "typo"})), apierror.InvalidArgument, "look-alike")
 	liquidity, err := alice.GetLiquidity(ctx, &pb.GetLiquidityRequest{Ledger: 2})
 	if err != nil || liquidity.Ledgers[0].Available != 900 || len(liquidity.Ledgers[0].Providers) > 0 {
 		t.Fatalf("GetLiquidity = {%v}, %v; expected available=900 and no provider's name", liquidity, err)
@@ -136,4 +139,27 @@ func TestCloseMovesCashAlongChain(t *testing.T) {
 		t.Fatalf("the day's statement has entries=%q, expected %q", references, expected)
 	}
 	f.RequireAudit(t)
+}
+
+func TestExpiredMoveRepeatsItsVerdict(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, append([]string{"replica_count=1"}, apitest.ShortHistory...)...)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 900))
+	// The move exhausts the provider, so its repetition would choose none.
+	addProvider(t, f, 100, 100, 1, 2)
+	request := &pb.MoveFundsRequest{Participant: "alice", FromLedger: 1, ToLedger: 2, Amount: 100, RequestId: "move"}
+	first, err := f.Operator.MoveFunds(t.Context(), request)
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, func() error {
+		if _, err := f.Operator.GetCycle(t.Context(), &pb.GetCycleRequest{SubmissionId: first.SubmissionId}); client.GetError(err).GetCode() != apierror.NotFound {
+			return fmt.Errorf("GetCycle has error=%w, expected NOT_FOUND", err)
+		}
+		return nil
+	})
+	if repeated, err := f.Operator.MoveFunds(t.Context(), request); repeated.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Fatalf("the repetition has cycle={%v} and error=%v, expected SETTLED", repeated, err)
+	}
+	request.Amount--
+	apitest.ExpectError(t, apitest.GetError(f.Operator.MoveFunds(t.Context(), request)), apierror.IDConflict, `"move"`)
+	f.WaitForBalances(t, "alice", 800, 100)
 }

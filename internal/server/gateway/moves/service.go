@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/cycles"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
@@ -24,14 +25,18 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxTriedProviders bounds the submissions for one repetition of an expired move.
+const maxTriedProviders = 100
+
 // Service implements MoveFunds and GetLiquidity of ClearingService.
 type Service struct {
 	// name is that of the gateway.
-	name   string
-	groups *groupclient.Cluster
-	cycles *cycles.Service
-	quotas *quota.Table
-	logger *slog.Logger
+	name    string
+	groups  *groupclient.Cluster
+	cycles  *cycles.Service
+	members *members.Directory
+	quotas  *quota.Table
+	logger  *slog.Logger
 
 	outcomes  *prometheus.CounterVec
 	available *prometheus.GaugeVec
@@ -39,12 +44,12 @@ type Service struct {
 
 // NewService returns a service that makes no automatic move until MoveFundsPeriodically or MoveFundsForClose is called.
 func NewService(
-	name string, groups *groupclient.Cluster, cycleService *cycles.Service, quotas *quota.Table,
+	name string, groups *groupclient.Cluster, cycleService *cycles.Service, directory *members.Directory, quotas *quota.Table,
 	logger *slog.Logger, registerer prometheus.Registerer,
 ) *Service {
 	factory := promauto.With(registerer)
 	return &Service{
-		name: name, groups: groups, cycles: cycleService, quotas: quotas, logger: logger,
+		name: name, groups: groups, cycles: cycleService, members: directory, quotas: quotas, logger: logger,
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "moves_total", Help: "Swaps that move cash, by cause (request, automatic or close) and outcome.",
 		}, []string{"cause", "status"}),
@@ -66,15 +71,10 @@ func (s *Service) MoveFunds(ctx context.Context, request *pb.MoveFundsRequest) (
 	digest := sha256.Sum256([]byte(request.Participant + "\x00" + request.RequestId))
 	id := fmt.Sprintf("%s%x", swap.MovePrefix, digest[:16])
 	// A repetition could choose another provider, which the shard would refuse as a reuse of the ID.
-	cycle := s.cycles.FindCycle(ctx, id)
+	cycle, _ := s.cycles.FindCycle(ctx, id)
 	if cycle == nil {
 		var err *pb.Error
-		if cycle, err = s.startRequestedMove(ctx, id, request); err.GetCode() == apierror.IDConflict {
-			cycle = s.cycles.FindCycle(ctx, id)
-		}
-		if cycle == nil && err.GetCode() == apierror.IDConflict {
-			return nil, pb.NewError(apierror.Unavailable, "request_id=%q is used, and no group that answers has its move", request.RequestId)
-		} else if cycle == nil {
+		if cycle, err = s.startRequestedMove(ctx, id, request); cycle == nil {
 			return nil, err
 		}
 	}
@@ -114,6 +114,10 @@ func matchesRequest(cycle *pb.Cycle, request *pb.MoveFundsRequest) bool {
 }
 
 func (s *Service) startRequestedMove(ctx context.Context, submissionID string, request *pb.MoveFundsRequest) (*pb.Cycle, *pb.Error) {
+	member := members.Reference{Field: "participant", Name: request.Participant, MayRegister: !access.GetCaller(ctx).IsOperator()}
+	if err := s.members.ResolveMember(ctx, member); err != nil {
+		return nil, err
+	}
 	ledgers := []*groupclient.Ledger{s.groups.Ledgers[request.FromLedger-1], s.groups.Ledgers[request.ToLedger-1]}
 	book, errs := readBook(ctx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
 	if err := apierror.GetFirst(errs...); err != nil {
@@ -122,15 +126,34 @@ func (s *Service) startRequestedMove(ctx context.Context, submissionID string, r
 	if err := s.quotas.ChargeRequestID(quota.GetUsage(ctx)); err != nil {
 		return nil, err
 	}
-	submission := moves.PlanRequestedMove(book, request)
+	providers := moves.ListProviders(book, request)
+	cycle, err := s.submitRequestedMove(ctx, submissionID, request, providers[0])
+	if s.countOutcome("request", cycle); err.GetCode() != apierror.IDConflict {
+		return cycle, err
+	}
+	if cycle, err = s.cycles.FindCycle(ctx, submissionID); err.GetCode() != apierror.NotFound {
+		return cycle, err
+	}
+	// The move's history has expired. The shard still repeats its verdict for a submission with the same provider.
+	for _, provider := range providers[1:min(len(providers), maxTriedProviders)] {
+		if cycle, err = s.submitRequestedMove(ctx, submissionID, request, provider); err.GetCode() != apierror.IDConflict {
+			return cycle, err
+		}
+	}
+	return nil, pb.NewError(apierror.IDConflict,
+		"participant=%q has used request_id=%q for an expired move, with other fields or a former provider", request.Participant, request.RequestId)
+}
+
+func (s *Service) submitRequestedMove(
+	ctx context.Context, submissionID string, request *pb.MoveFundsRequest, provider string,
+) (*pb.Cycle, *pb.Error) {
+	submission := moves.BuildRequestedMove(request, provider)
 	submission.SubmissionId = submissionID
 	results := make(chan *pb.SubmitResult, 1)
 	s.cycles.SubmitCashSwaps(access.DescribeOperator(ctx), []*pb.CycleSubmission{submission}, func(result *pb.SubmitResult) { results <- result })
 	select {
 	case result := <-results:
-		cycle := cycles.DecodeCycle(result)
-		s.countOutcome("request", cycle)
-		return cycle, result.Error
+		return cycles.DecodeCycle(result), result.Error
 	case <-ctx.Done():
 		return nil, pb.NewError(apierror.Unavailable, "the call has ended before submission_id=%q had an outcome", submissionID)
 	}
@@ -176,7 +199,8 @@ func (s *Service) GetLiquidity(ctx context.Context, request *pb.GetLiquidityRequ
 		described := describeLiquidity(ledger.Number, book[ledger.Number])
 		described.Providers = slices.DeleteFunc(described.Providers,
 			func(provider *pb.Provider) bool {
-				return !client.SeesEverything() && provider.Participant != client.Claims.Subject
+				isRemoved := s.members.Cache.HasRemoval(provider.Participant) && !s.members.Cache.HasNames(provider.Participant)
+				return isRemoved || !client.SeesEverything() && provider.Participant != client.Claims.Subject
 			})
 		response.Ledgers = append(response.Ledgers, described)
 	}

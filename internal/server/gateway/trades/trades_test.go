@@ -70,6 +70,8 @@ func TestCloseAndCancellationLeaveSidesTogether(t *testing.T) {
 	m.WaitForBalances(t, "alice", 1085, 0)
 	apitest.ExpectError(t, apitest.GetError(m.Operator.RemoveMember(t.Context(), &pb.RemoveMemberRequest{Participant: "bob"})),
 		apierror.InvalidArgument, `open trade id="fx"`)
+	apitest.ExpectError(t, apitest.GetError(m.Operator.RetireLedger(t.Context(), &pb.RetireLedgerRequest{Ledger: 2})),
+		apierror.InvalidArgument, `open trade id="fx"`)
 	apitest.ExpectError(t, apitest.GetError(m.NewParticipantClient("carol").GetTrade(t.Context(),
 		&pb.TradeKey{Ledger: 1, Party: "bob", Counterparty: "alice", Id: "fx"})), apierror.PermissionDenied)
 
