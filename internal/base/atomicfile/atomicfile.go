@@ -5,6 +5,7 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -21,7 +22,7 @@ func Write(path string, content []byte) error {
 
 func replaceFile(path string, content []byte) error {
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := createDirectories(directory, SyncDirectory); err != nil {
 		return err
 	}
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
@@ -35,6 +36,22 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	return Rename(temporary.Name(), path)
+}
+
+// createDirectories is os.MkdirAll that passes the parent of each new directory to syncParent. A power loss could
+// otherwise remove that directory with the synced files in it.
+func createDirectories(path string, syncParent func(path string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectories(parent, syncParent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncParent(parent)
 }
 
 // Rename durably moves a file onto a file, or a directory onto an empty or absent one.

@@ -56,7 +56,7 @@ func createAbsentDirectory(directory string, fill func(staging string) error) er
 		return fmt.Errorf("%s is a symbolic link to %s, which does not exist", directory, target)
 	}
 	parent := filepath.Dir(directory)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
+	if err := createDirectories(parent, SyncDirectory); err != nil {
 		return err
 	}
 	return stageContent(parent, fill, func(staging string) error { return Rename(staging, directory) })
