@@ -68,6 +68,8 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
 	var defect string
 	switch {
+	case !isOpen && event.State < pb.TradeSettled && l.writes.observeOpening(key, l.timeMS):
+		defect = "is opened again after it has closed"
 	case isOpen && next != previous:
 		defect = "has other terms or slices than its earlier events and legs"
 	case first.GetPaid() != next.computeSliceSum(next.firstAmount, 0, next.settledCount) ||
@@ -91,6 +93,9 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 // applyPurpose is applyAllocations for a leg of a move or a trade.
 func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
 	purpose, next := event.Leg.GetPurpose(), event.Status.State
+	if previous == pb.LegUnknown && !isCompletion(event) {
+		l.checkCashLegConsent(event)
+	}
 	if purpose.TradeId == "" || l.ledger != slices.Min(event.Terms.Ledgers) {
 		return
 	}
@@ -126,4 +131,13 @@ func (l *ledgerAudit) findSliceDefect(event *legEvent, state trade) string {
 		return "with other ledgers or amounts than agreed"
 	}
 	return ""
+}
+
+// observeOpening reports whether the trade with key was opened before.
+func (m *writeMatcher) observeOpening(key fingerprint, timeMS int64) (isRepeat bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_, isRepeat = m.applied.getValue(key)
+	m.applied.putValue(key, struct{}{}, timeMS)
+	return isRepeat
 }

@@ -33,6 +33,11 @@ func (h *testHistory) addTradeEvent(trade *pb.Trade, editTrade func(*pb.Trade)) 
 func (h *testHistory) settleTradeLegs(submissionID string, trade *pb.Trade, editLegs func([]*pb.Leg), finalStates ...pb.LegState) {
 	legs := swap.BuildTradeSwap(submissionID, trade, 1).Legs
 	editLegs(legs)
+	h.settleCashLegs(submissionID, legs, finalStates...)
+}
+
+// settleCashLegs takes a leg on ledger 1 and one on ledger 2.
+func (h *testHistory) settleCashLegs(submissionID string, legs []*pb.Leg, finalStates ...pb.LegState) {
 	cycle := h.createAttempt(&testCycle{terms: &pb.SwapTerms{Ledgers: []uint32{1, 2}}, legs: legs}, submissionID, 0)
 	for _, states := range [][]pb.LegState{{locked, locked}, finalStates} {
 		for index, leg := range legs {
@@ -98,5 +103,49 @@ func TestTradeEventsMustAgreeWithTheirHistory(t *testing.T) {
 		h := newTestHistory()
 		h.addTradeEvent(h.addMatchedTrade(func(*pb.Trade) {}), editTrade)
 		t.Run(name, func(t *testing.T) { h.assertVerdict(t, "debt") })
+	}
+}
+
+func TestClosedTradeMustNotOpenAgain(t *testing.T) {
+	t.Parallel()
+	h, useOneSlice := newTestHistory(), func(trade *pb.Trade) { trade.SliceCount = 1 }
+	trade := h.addMatchedTrade(useOneSlice)
+	useOneSlice(trade)
+	for _, swapID := range []string{"a", "b"} {
+		if swapID == "b" {
+			h.addTradeEvent(trade, useOneSlice)
+		}
+		h.settleTradeLegs(swapID, trade, func([]*pb.Leg) {}, claimed, claimed)
+		h.addTradeEvent(trade, func(settled *pb.Trade) {
+			settled.State, settled.SettledSliceCount, settled.First.Paid, settled.Second.Paid = pb.TradeSettled, 1, 100, 80
+		})
+	}
+	h.assertVerdict(t, "debt")
+}
+
+func TestMoveNeedsConsentAndKeepsTheReserve(t *testing.T) {
+	t.Parallel()
+	const requester, automatic, provider = pb.MoveRole_MOVE_ROLE_REQUESTER, pb.MoveRole_MOVE_ROLE_AUTOMATIC, pb.MoveRole_MOVE_ROLE_PROVIDER
+	always := new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS)
+	for name, testCase := range map[string]struct {
+		payerRole, payeeRole pb.MoveRole
+		payerSettings        *pb.AccountSettings
+		expectedCheck        string
+	}{
+		"automatic move":             {automatic, requester, &pb.AccountSettings{AutomaticMoves: always}, ""},
+		"request from the reserve":   {requester, requester, &pb.AccountSettings{CashReserve: new(int64(1))}, ""},
+		"automatic from the reserve": {automatic, requester, &pb.AccountSettings{AutomaticMoves: always, CashReserve: new(int64(1))}, "debt"},
+		"payer has not opted in":     {automatic, requester, nil, "debt"},
+		"provider without a limit":   {requester, provider, nil, "debt"},
+	} {
+		h := newTestHistory()
+		h.addTransfer(1, "deposit", issuer, "p0", testAmount)
+		h.addTransfer(2, "deposit", issuer, "p1", testAmount)
+		h.addSettings("p0", testCase.payerSettings)
+		h.settleCashLegs("move", []*pb.Leg{
+			swap.NewCashLeg(1, "p0", "p1", testAmount, &pb.LegPurpose{PayerRole: testCase.payerRole, PayeeRole: testCase.payeeRole}),
+			swap.NewCashLeg(2, "p1", "p0", testAmount, &pb.LegPurpose{PayerRole: requester, PayeeRole: requester}),
+		}, claimed, claimed)
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
 }

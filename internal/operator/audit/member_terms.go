@@ -5,23 +5,42 @@ import pb "github.com/cervane/cervane/proto/cervane/v1"
 // This file checks what members have chosen themselves: their accounts' settings, and confirmations and deadlines.
 
 type accountSettings struct {
-	cashReserve         int64
-	hasIntradayPayments bool
+	cashReserve                                        int64
+	hasIntradayPayments, hasAutomaticMoves, isProvider bool
 }
 
 func (l *ledgerAudit) observeSettings(reported *pb.Account) {
 	if settings := reported.Settings; settings != nil {
-		l.settings[hashText(reported.Participant)] = accountSettings{settings.GetCashReserve(), settings.GetIntradayPayments()}
+		l.settings[hashText(reported.Participant)] = accountSettings{
+			cashReserve: settings.GetCashReserve(), hasIntradayPayments: settings.GetIntradayPayments(),
+			hasAutomaticMoves: settings.GetAutomaticMoves() != pb.AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED, isProvider: settings.GetProviderLimit() > 0,
+		}
 	}
 }
 
-// checkLegReserve takes the first event of a leg that pays debts.
+// checkLegReserve takes the first event of a leg.
 func (l *ledgerAudit) checkLegReserve(event *legEvent) {
 	if len(l.settings) == 0 || event.Leg.SetOff || event.Cause == pb.ReleaseCause_RELEASE_CAUSE_COMPLETION {
 		return
 	}
 	if reserve := l.settings[event.payer].cashReserve; event.PayerBalance-event.PayerReserved < reserve {
 		l.addViolation(checkDebt, "%s spends the cash_reserve=%d of its payer", describeLeg(event), reserve)
+	}
+}
+
+// checkCashLegConsent takes the first event of a cash leg that is no completion.
+func (l *ledgerAudit) checkCashLegConsent(event *legEvent) {
+	purpose := event.Leg.GetPurpose()
+	if purpose.PayerRole != pb.MoveRole_MOVE_ROLE_REQUESTER {
+		l.checkLegReserve(event)
+	}
+	lacksConsent := func(party fingerprint, role pb.MoveRole) bool {
+		settings, hasSettings := l.settings[party]
+		return (hasSettings || !l.isTruncated()) &&
+			(role == pb.MoveRole_MOVE_ROLE_AUTOMATIC && !settings.hasAutomaticMoves || role == pb.MoveRole_MOVE_ROLE_PROVIDER && !settings.isProvider)
+	}
+	if lacksConsent(event.payer, purpose.PayerRole) || lacksConsent(event.payee, purpose.PayeeRole) {
+		l.addViolation(checkDebt, "%s has purpose={%v}, to which a party has not opted in", describeLeg(event), purpose)
 	}
 }
 
