@@ -19,20 +19,16 @@ import (
 
 const stepTimeout = 2 * time.Minute
 
-// ErrOtherCluster means that the gateway belongs to a restored or another cluster, whose payouts may repeat earlier ones.
-var ErrOtherCluster = errors.New("the cluster is not the one that this attestor serves")
+// ErrOtherVault means that the adapter's vault does not back the ledger.
+var ErrOtherVault = errors.New("the ledger has another vault than this attestor")
 
 // Attestor is one of a vault's three. It is not safe for concurrent use.
 type Attestor struct {
 	// API has an auditor's token for Name.
-	API       *client.Client
-	Name      string
-	Ledger    uint32
-	ClusterID string
-	Adapter   chain.Adapter
-
-	// startState is nil until the vault has been read.
-	startState *chain.State
+	API     *client.Client
+	Name    string
+	Ledger  uint32
+	Adapter chain.Adapter
 }
 
 // Run takes a step in each interval, and passes its error, or nil, to onStep. It returns when ctx ends, or with an error
@@ -40,10 +36,7 @@ type Attestor struct {
 func (a *Attestor) Run(ctx context.Context, interval time.Duration, onStep func(error)) error {
 	for {
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
-		err := a.reportEvents(stepCtx)
-		if !isPermanent(err) {
-			err = errors.Join(err, a.signPayouts(stepCtx))
-		}
+		err := a.takeStep(stepCtx)
 		cancel()
 		if isPermanent(err) || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
@@ -55,15 +48,28 @@ func (a *Attestor) Run(ctx context.Context, interval time.Duration, onStep func(
 
 func isPermanent(err error) bool {
 	apiError, _ := errors.AsType[*pb.Error](err)
-	return errors.Is(err, chain.ErrFinalityViolated) || errors.Is(err, ErrOtherCluster) ||
+	return errors.Is(err, chain.ErrFinalityViolated) || errors.Is(err, ErrOtherVault) ||
 		apiError.GetCode() == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED || apiError.GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 }
 
-func (a *Attestor) reportEvents(ctx context.Context) error {
+func (a *Attestor) takeStep(ctx context.Context) error {
 	backing, err := a.API.GetBacking(ctx, &pb.GetBackingRequest{Ledger: a.Ledger})
 	if err != nil {
 		return err
 	}
+	if backing.Vault.Id != a.Adapter.DescribeVault().Id {
+		return fmt.Errorf("%w: vault=%s", ErrOtherVault, backing.Vault.Id)
+	}
+	if err = a.reportEvents(ctx, backing); isPermanent(err) {
+		return err
+	}
+	if !backing.IsIncarnationStarted {
+		return errors.Join(err, a.Adapter.StartIncarnation(ctx, backing.IncarnationId))
+	}
+	return errors.Join(err, a.signPayouts(ctx, backing.IncarnationId))
+}
+
+func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing) error {
 	// Two reports must be equal, so each attestor shortens its own to the shortest of the others.
 	limit := uint64(swap.MaxAttestedEvents)
 	for _, report := range backing.Attestations {
@@ -85,25 +91,14 @@ func (a *Attestor) reportEvents(ctx context.Context) error {
 	return err
 }
 
-func (a *Attestor) signPayouts(ctx context.Context) error {
-	if a.startState == nil {
-		state, err := a.Adapter.ReadState(ctx)
-		if err != nil {
-			return err
-		}
-		a.startState = &state
-	}
+func (a *Attestor) signPayouts(ctx context.Context, incarnationID uint64) error {
 	var payouts []*pb.Payout
 	for request := (&pb.ListPayoutsRequest{Ledger: a.Ledger}); ; {
 		page, err := a.API.ListPayouts(ctx, request)
 		if err != nil {
 			return err
 		}
-		if vault := page.Backing.Vault.Id; page.ClusterId != a.ClusterID || vault != a.Adapter.DescribeVault().Id {
-			return fmt.Errorf("%w: it has cluster_id=%s and vault=%s", ErrOtherCluster, page.ClusterId, vault)
-		}
-		// A restored ledger must first learn of every payout that it has forgotten.
-		if page.Backing.LastEvent.GetSequence() < a.startState.LastSequence {
+		if page.Backing.IncarnationId != incarnationID {
 			return nil
 		}
 		if payouts, request.PageToken = append(payouts, page.Payouts...), page.NextPageToken; request.PageToken == "" {
@@ -113,5 +108,5 @@ func (a *Attestor) signPayouts(ctx context.Context) error {
 	if len(payouts) == 0 {
 		return nil
 	}
-	return a.Adapter.SubmitPayouts(ctx, payouts)
+	return a.Adapter.SubmitPayouts(ctx, incarnationID, payouts)
 }

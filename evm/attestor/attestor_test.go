@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/cervane/cervane/evm/attestor"
 	"github.com/cervane/cervane/evm/ethereum"
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
@@ -42,7 +41,7 @@ func TestOneFalseAttestorNeitherIssuesNorBlocksFunds(t *testing.T) {
 	f.mineUntil(f.checkDrained)
 	require.NoError(t, errors.Join(f.checkBalance("alice", 100), f.checkBalance("bob", 0)))
 	events, err := f.chain.Vault.ReadEvents(ctx, nil, 10)
-	if err != nil || len(events) != 3 || events[2].Address != depositor || events[2].PaidTotal != 7 || f.IsMember(t, "alcie") {
+	if err != nil || len(events) != 4 || events[3].Address != depositor || events[3].PaidTotal != 7 || f.IsMember(t, "alcie") {
 		t.Errorf("events=%v with error=%v, expected the misspelt deposit to be returned", events, err)
 	}
 	if violations := f.listViolations(); len(violations) > 0 {
@@ -56,7 +55,7 @@ func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {
 	first, second := f.newAttestor(0), f.newAttestor(1)
 	runSteps := func() error { return errors.Join(runStep(t, first), runStep(t, second)) }
 	f.chain.SendDeposit("alice", 100)
-	f.mineUntil(func() error { return errors.Join(runSteps(), f.checkBalance("alice", 100)) })
+	f.mineUntil(func() error { return errors.Join(runSteps(), f.checkBalance("alice", 100), f.checkDrained()) })
 
 	restartArchive := f.KillNodes("archive")
 	require.NoError(t, f.requestWithdrawal("alice", "payout", recipient, 60))
@@ -71,11 +70,6 @@ func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {
 	if balance := f.chain.ReadBalance(recipient); balance != 60 || withdrawal.GetState() != pb.WithdrawalConfirmed {
 		t.Errorf("balance=%d and withdrawal={%v} with error=%v, expected a confirmed payout of 60", balance, withdrawal, err)
 	}
-
-	second.ClusterID = "before-the-restore"
-	if err := runStep(t, second); !errors.Is(err, attestor.ErrOtherCluster) {
-		t.Errorf("error=%v, expected %v", err, attestor.ErrOtherCluster)
-	}
 }
 
 // A payout that the ledger has not ordered is also what a ledger sees after a restore.
@@ -87,7 +81,7 @@ func TestUnorderedPayoutFailsTheAuditAndStopsPayoutsUntilItIsRepeated(t *testing
 	f.chain.MineBlock()
 	for _, key := range f.chain.Attestors[:2] {
 		_, err := f.chain.Vault.SendTransaction(f.chain.Node.NewTransactor(ctx, key), "signPayouts",
-			[]common.Address{common.HexToAddress(recipient)}, []uint64{30})
+			uint64(0), []common.Address{common.HexToAddress(recipient)}, []uint64{30})
 		require.NoError(t, err)
 		f.chain.FinalizeBlocks()
 	}
@@ -100,8 +94,12 @@ func TestUnorderedPayoutFailsTheAuditAndStopsPayoutsUntilItIsRepeated(t *testing
 	requireViolation("the vault has paid 30, but the ledger has ordered 0")
 	f.startAttestor(0)
 	f.startAttestor(1)
-	f.mineUntil(func() error { return f.checkBalance("alice", 100) })
-	requireViolation("has received 30")
+	f.mineUntil(func() error {
+		if violations := f.listViolations(); len(violations) != 2 || !strings.Contains(violations[0], "has received 30") {
+			return fmt.Errorf("violations=%q, expected those of the overpayment", violations)
+		}
+		return f.checkBalance("alice", 100)
+	})
 	require.NoError(t, f.requestWithdrawal("alice", "new", other, 70))
 	_, err := f.NewClientWithoutRetries(t).ListPayouts(ctx, &pb.ListPayoutsRequest{Ledger: 1})
 	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED, recipient)
@@ -125,7 +123,7 @@ func TestAuditFindsADepositThatTwoAttestorsHaveInvented(t *testing.T) {
 	for index := range 2 {
 		require.NoError(t, apitest.GetError(f.newAttestor(index).API.AttestEvents(t.Context(), &pb.AttestEventsRequest{Ledger: 1, Events: events})))
 	}
-	if violations := f.listViolations(); len(violations) != 1 || !strings.Contains(violations[0], "other events than the chain") {
+	if violations := f.listViolations(); !strings.Contains(fmt.Sprint(violations), "other events than the chain") {
 		t.Errorf("violations=%q, expected the difference from the chain", violations)
 	}
 }

@@ -46,7 +46,7 @@ func (f *fixture) newAttestor(index int) *attestor.Attestor {
 	adapter, err := f.chain.Chain.OpenAdapter(f.t.Context(), f.chain.ProxyAddress, f.chain.Attestors[index])
 	require.NoError(f.t, err)
 	return &attestor.Attestor{
-		API: f.Operator.WithToken(f.issueToken(index)), Name: attestorNames[index], Ledger: 1, ClusterID: f.Config.ID, Adapter: adapter,
+		API: f.Operator.WithToken(f.issueToken(index)), Name: attestorNames[index], Ledger: 1, Adapter: adapter,
 	}
 }
 
@@ -97,7 +97,7 @@ func (f *fixture) checkBalance(participant string, expected int64) error {
 func (f *fixture) checkDrained() error {
 	state, stateError := f.chain.Vault.ReadState(f.t.Context())
 	stated, err := f.Operator.GetBacking(f.t.Context(), &pb.GetBackingRequest{Ledger: 1})
-	if err == nil && (stated.LastEvent.GetSequence() != state.LastSequence || stated.PaidTotal != stated.OrderedTotal) {
+	if err == nil && (!stated.IsIncarnationStarted || stated.LastEvent.GetSequence() != state.LastSequence || stated.PaidTotal != stated.OrderedTotal) {
 		err = fmt.Errorf("backing={%v}, expected sequence=%d and nothing unpaid", stated, state.LastSequence)
 	}
 	return errors.Join(stateError, err)

@@ -41,7 +41,7 @@ func (t *chainTotals) readEvents(ctx context.Context, adapter chain.Adapter, las
 			return fmt.Errorf("the node no longer has the finalized event with sequence=%d", t.lastEvent.GetSequence()+1)
 		}
 		for _, event := range events {
-			if t.deposited += event.Deposit; event.Deposit == 0 {
+			if t.deposited += event.Deposit; event.PaidTotal != 0 {
 				t.paid += event.PaidTotal - t.paidByAddress[event.Address]
 				t.paidByAddress[event.Address] = event.PaidTotal
 			}
@@ -70,6 +70,8 @@ func AuditLedger(ctx context.Context, api *client.Client, ledger uint32, adapter
 	require(stated.OutstandingTotal+stated.OrderedTotal == stated.DepositedTotal,
 		"the members' funds=%d and the ordered payouts=%d do not sum to the deposits=%d",
 		stated.OutstandingTotal, stated.OrderedTotal, stated.DepositedTotal)
+	require(stated.IsIncarnationStarted, "the vault may still pay what the ledger does not know, until the attestors have started incarnation_id=%d",
+		stated.IncarnationId)
 	for _, payout := range stated.Overpayments {
 		require(false, "address=%s has received %d, but the ledger has ordered %d", payout.Address, payout.PaidTotal, payout.OrderedTotal)
 	}

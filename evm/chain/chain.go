@@ -27,7 +27,10 @@ type Adapter interface {
 	// ReadEvents returns up to limit finalized events, from the one that follows after, which is nil before the first.
 	// It returns fewer only if there are no more. Every adapter of the vault returns the same bytes.
 	ReadEvents(ctx context.Context, after *pb.ChainEvent, limit int) ([]*pb.ChainEvent, error)
+	// StartIncarnation takes a step towards the attestor's vote for a ledger's ID. The second vote is an event, after which the
+	// vault pays nothing that was signed for another ID. An ID starts only once.
+	StartIncarnation(ctx context.Context, incarnationID uint64) error
 	// SubmitPayouts takes a step towards having the adapter's attestor sign the ordered totals. The caller repeats it while
 	// any is unpaid. However often any attestors sign, a recipient gets the second-highest of their totals, once.
-	SubmitPayouts(ctx context.Context, payouts []*pb.Payout) error
+	SubmitPayouts(ctx context.Context, incarnationID uint64, payouts []*pb.Payout) error
 }

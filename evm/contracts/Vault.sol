@@ -24,24 +24,30 @@ contract Vault {
     uint256 public immutable FIRST_BLOCK;
 
     address[3] public attestors;
-    /// The number of the last Deposited or Paid, so that a reader notices a missing one.
+    /// The number of the last Deposited, Paid or IncarnationStarted, so that a reader notices a missing one.
     uint64 public lastSequence;
     uint64 public depositedTotal;
+    /// A ledger that has lost data gets a new ID. Only signatures with this one count.
+    uint64 public incarnationId;
     bool private isEntered;
 
     /// The sum of all payments to each recipient.
     mapping(address recipient => uint64) public paidTotals;
     /// The highest such sum that each attestor has signed.
-    mapping(address attestor => mapping(address recipient => uint64)) public signedTotals;
+    mapping(uint64 incarnation => mapping(address attestor => mapping(address recipient => uint64))) private signedTotals;
+    mapping(uint64 incarnation => bool) private wasStarted;
+    mapping(address attestor => uint64 incarnation) private incarnationVotes;
     /// The replacement that each attestor proposes, as a hash of the attestors and the change.
     mapping(address attestor => bytes32) private proposals;
 
     event Deposited(uint64 sequence, address sender, uint64 amount, bytes participant);
     event Paid(uint64 sequence, address recipient, uint64 paidTotal);
+    event IncarnationStarted(uint64 sequence, address sender, uint64 incarnation);
     event AttestorReplaced(address previous, address successor);
 
     error InvalidArgument();
     error NotAttestor();
+    error OtherIncarnation();
     error Reentered();
     error TransferFailed();
     error InsufficientGas();
@@ -82,19 +88,42 @@ contract Vault {
         emit Deposited(++lastSequence, msg.sender, amount, participant);
     }
 
+    /// Votes for a ledger's new ID. The second vote voids all signatures, also those of transactions that are not yet mined.
+    function startIncarnation(uint64 incarnation) external onlyAttestor exclusive returns (uint256 changeCount) {
+        require(incarnation != 0, InvalidArgument());
+        if (wasStarted[incarnation] || incarnationVotes[msg.sender] == incarnation) {
+            return 0;
+        }
+        incarnationVotes[msg.sender] = incarnation;
+        uint256 voteCount = 0;
+        for (uint256 voter = 0; voter < 3; ++voter) {
+            voteCount += incarnationVotes[attestors[voter]] == incarnation ? 1 : 0;
+        }
+        if (voteCount >= 2) {
+            for (uint256 voter = 0; voter < 3; ++voter) {
+                delete incarnationVotes[attestors[voter]];
+            }
+            (incarnationId, wasStarted[incarnation]) = (incarnation, true);
+            emit IncarnationStarted(++lastSequence, msg.sender, incarnation);
+        }
+        return 1;
+    }
+
     /// Signs that each recipient is owed its total in all, and pays what two attestors have signed and is still unpaid.
     /// A repeated or outdated total changes nothing. A recipient that the token refuses delays no other.
-    function signPayouts(address[] calldata recipients, uint64[] calldata totals)
+    function signPayouts(uint64 incarnation, address[] calldata recipients, uint64[] calldata totals)
         external
         onlyAttestor
         exclusive
         returns (uint256 changeCount)
     {
+        require(incarnation == incarnationId, OtherIncarnation());
         require(recipients.length == totals.length, InvalidArgument());
+        mapping(address recipient => uint64) storage ownTotals = signedTotals[incarnation][msg.sender];
         for (uint256 index = 0; index < recipients.length; ++index) {
             address recipient = recipients[index];
-            if (totals[index] > signedTotals[msg.sender][recipient] && totals[index] > paidTotals[recipient]) {
-                signedTotals[msg.sender][recipient] = totals[index];
+            if (totals[index] > ownTotals[recipient] && totals[index] > paidTotals[recipient]) {
+                ownTotals[recipient] = totals[index];
                 ++changeCount;
             }
             if (payRecipient(recipient)) {
@@ -126,9 +155,9 @@ contract Vault {
     }
 
     function payRecipient(address recipient) private returns (bool isPaid) {
-        uint64 first = signedTotals[attestors[0]][recipient];
-        uint64 second = signedTotals[attestors[1]][recipient];
-        uint64 third = signedTotals[attestors[2]][recipient];
+        uint64 first = signedTotals[incarnationId][attestors[0]][recipient];
+        uint64 second = signedTotals[incarnationId][attestors[1]][recipient];
+        uint64 third = signedTotals[incarnationId][attestors[2]][recipient];
         (uint64 lower, uint64 higher) = first < second ? (first, second) : (second, first);
         uint64 median = third < lower ? lower : (third > higher ? higher : third);
         uint64 paidTotal = paidTotals[recipient];

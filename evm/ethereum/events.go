@@ -27,7 +27,11 @@ type scanState struct {
 	blockCount uint64
 }
 
-var depositedID, paidID = contracts.Vault.ABI.Events["Deposited"].ID, contracts.Vault.ABI.Events["Paid"].ID
+var (
+	depositedID = contracts.Vault.ABI.Events["Deposited"].ID
+	paidID      = contracts.Vault.ABI.Events["Paid"].ID
+	startedID   = contracts.Vault.ABI.Events["IncarnationStarted"].ID
+)
 
 // ReadEvents implements chain.Adapter.
 func (v *Vault) ReadEvents(ctx context.Context, after *pb.ChainEvent, limit int) (events []*pb.ChainEvent, _ error) {
@@ -97,7 +101,7 @@ func (v *Vault) readLogs(ctx context.Context, fromBlock, lastBlock uint64) (_ []
 		nextBlock = min(fromBlock+v.scan.blockCount, lastBlock+1)
 		logs, err := v.node.FilterLogs(ctx, goethereum.FilterQuery{
 			FromBlock: new(big.Int).SetUint64(fromBlock), ToBlock: new(big.Int).SetUint64(nextBlock - 1),
-			Addresses: []common.Address{v.Address}, Topics: [][]common.Hash{{depositedID, paidID}},
+			Addresses: []common.Address{v.Address}, Topics: [][]common.Hash{{depositedID, paidID, startedID}},
 		})
 		if err == nil {
 			v.scan.blockCount = min(v.scan.blockCount+v.scan.blockCount/8+1, maxScanBlocks)
@@ -113,20 +117,22 @@ func (v *Vault) readLogs(ctx context.Context, fromBlock, lastBlock uint64) (_ []
 
 func (v *Vault) decodeLog(entry types.Log) (*pb.ChainEvent, error) {
 	var fields struct {
-		Sequence, Amount, PaidTotal uint64
-		Sender, Recipient           common.Address
-		Participant                 []byte
+		Sequence, Amount, PaidTotal, Incarnation uint64
+		Sender, Recipient                        common.Address
+		Participant                              []byte
 	}
 	name, address := "Deposited", &fields.Sender
 	if len(entry.Topics) > 0 && entry.Topics[0] == paidID {
 		name, address = "Paid", &fields.Recipient
+	} else if len(entry.Topics) > 0 && entry.Topics[0] == startedID {
+		name = "IncarnationStarted"
 	}
 	if err := v.bound.UnpackLog(&fields, name, entry); err != nil {
 		return nil, fmt.Errorf("decode a log of block=%d: %w", entry.BlockNumber, err)
 	}
 	event := &pb.ChainEvent{
 		Sequence: fields.Sequence, BlockNumber: entry.BlockNumber, BlockHash: entry.BlockHash.Hex(), Address: FormatAddress(*address),
-		Deposit: int64(fields.Amount), PaidTotal: int64(fields.PaidTotal),
+		Deposit: int64(fields.Amount), PaidTotal: int64(fields.PaidTotal), IncarnationId: fields.Incarnation,
 	}
 	// Other bytes are no member's name, and no message could carry them.
 	if utf8.Valid(fields.Participant) {

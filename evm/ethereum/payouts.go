@@ -38,8 +38,33 @@ type Signer struct {
 	feeCap, tip *big.Int
 }
 
+// call is an idempotent method of the vault that returns the number of its changes.
+type call struct {
+	method    string
+	arguments []any
+	gasLimit  int
+}
+
+// StartIncarnation implements chain.Adapter.
+func (v *Vault) StartIncarnation(ctx context.Context, incarnationID uint64) error {
+	return v.sendFirstChange(ctx, call{"startIncarnation", []any{incarnationID}, baseGas})
+}
+
 // SubmitPayouts implements chain.Adapter.
-func (v *Vault) SubmitPayouts(ctx context.Context, payouts []*pb.Payout) error {
+func (v *Vault) SubmitPayouts(ctx context.Context, incarnationID uint64, payouts []*pb.Payout) error {
+	var calls []call
+	for batch := range slices.Chunk(payouts, payoutsPerTransaction) {
+		recipients, totals := make([]common.Address, len(batch)), make([]uint64, len(batch))
+		for index, payout := range batch {
+			recipients[index], totals[index] = common.HexToAddress(payout.Address), uint64(payout.OrderedTotal)
+		}
+		calls = append(calls, call{"signPayouts", []any{incarnationID, recipients, totals}, baseGas + gasPerPayout*len(batch)})
+	}
+	return v.sendFirstChange(ctx, calls...)
+}
+
+// sendFirstChange sends the first of calls that would change the vault, unless a recent transaction is still unmined.
+func (v *Vault) sendFirstChange(ctx context.Context, calls ...call) error {
 	signer, sender := v.Signer, crypto.PubkeyToAddress(v.Signer.Key.PublicKey)
 	nonce, err := v.node.NonceAt(ctx, sender, nil)
 	if err != nil {
@@ -49,12 +74,8 @@ func (v *Vault) SubmitPayouts(ctx context.Context, payouts []*pb.Payout) error {
 	if isReplacement && time.Since(signer.sentAt) < signer.ResendInterval {
 		return nil
 	}
-	for batch := range slices.Chunk(payouts, payoutsPerTransaction) {
-		recipients, totals := make([]common.Address, len(batch)), make([]uint64, len(batch))
-		for index, payout := range batch {
-			recipients[index], totals[index] = common.HexToAddress(payout.Address), uint64(payout.OrderedTotal)
-		}
-		changeCount, err := CallMethod[*big.Int](v.Contract, &bind.CallOpts{Context: ctx, From: sender}, "signPayouts", recipients, totals)
+	for _, call := range calls {
+		changeCount, err := CallMethod[*big.Int](v.Contract, &bind.CallOpts{Context: ctx, From: sender}, call.method, call.arguments...)
 		if err != nil {
 			return err
 		}
@@ -66,9 +87,9 @@ func (v *Vault) SubmitPayouts(ctx context.Context, payouts []*pb.Payout) error {
 		}
 		signer.nonce, signer.sentAt = nonce, time.Now()
 		options := v.node.NewTransactor(ctx, signer.Key)
-		options.Nonce, options.GasLimit = new(big.Int).SetUint64(nonce), uint64(baseGas+gasPerPayout*len(batch))
+		options.Nonce, options.GasLimit = new(big.Int).SetUint64(nonce), uint64(call.gasLimit)
 		options.GasFeeCap, options.GasTipCap = signer.feeCap, signer.tip
-		_, err = v.SendTransaction(options, "signPayouts", recipients, totals)
+		_, err = v.SendTransaction(options, call.method, call.arguments...)
 		return err
 	}
 	return nil

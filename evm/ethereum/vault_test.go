@@ -25,7 +25,7 @@ func TestReplacedAttestorsSignatureCeasesToCount(t *testing.T) {
 	successor, err := h.CreateKey(ctx)
 	require.NoError(t, err)
 	recipient, vault, successorAddress := h.NewAddress(), h.Vault, crypto.PubkeyToAddress(successor.PublicKey)
-	payout := []any{[]common.Address{common.HexToAddress(recipient)}, []uint64{40}}
+	payout := []any{uint64(0), []common.Address{common.HexToAddress(recipient)}, []uint64{40}}
 
 	require.NoError(t, vault.ExecuteTransaction(ctx, h.Attestors[2], "signPayouts", payout...))
 	for range 2 {

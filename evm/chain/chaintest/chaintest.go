@@ -50,6 +50,7 @@ func RunConformance(t *testing.T, start func(*testing.T) Harness) {
 		"two attestors pay once":             (*suite).checkPayouts,
 		"a payout survives the chain":        (*suite).checkPayoutUnderFaults,
 		"a blocked recipient delays nobody":  (*suite).checkBlockedRecipient,
+		"a new incarnation voids signatures": (*suite).checkIncarnations,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,7 +66,7 @@ type suite struct {
 	adapters []chain.Adapter
 }
 
-// requireEvents compares the events after after, each as "NAME:DEPOSIT" or "paid:TOTAL", in the view of every adapter.
+// requireEvents compares the events after after, each as "NAME:DEPOSIT", "paid:TOTAL" or "started:ID", in the view of every adapter.
 func (s *suite) requireEvents(after *pb.ChainEvent, limit int, expected ...string) (events []*pb.ChainEvent) {
 	s.t.Helper()
 	for index, adapter := range s.adapters {
@@ -73,8 +74,10 @@ func (s *suite) requireEvents(after *pb.ChainEvent, limit int, expected ...strin
 		require.NoError(s.t, err)
 		var actual []string
 		for offset, event := range read {
-			if actual = append(actual, fmt.Sprint(event.Participant, ":", event.Deposit)); event.Deposit == 0 {
+			if actual = append(actual, fmt.Sprint(event.Participant, ":", event.Deposit)); event.PaidTotal != 0 {
 				actual[offset] = fmt.Sprint("paid:", event.PaidTotal)
+			} else if event.IncarnationId != 0 {
+				actual[offset] = fmt.Sprint("started:", event.IncarnationId)
 			}
 			if event.Sequence != after.GetSequence()+uint64(offset)+1 {
 				s.t.Fatalf("events[%d]={%v} does not follow sequence=%d", offset, event, after.GetSequence())
@@ -100,7 +103,7 @@ func (s *suite) requireBalance(address string, expected int64) {
 func (s *suite) submitPayouts(attestors []int, payouts ...*pb.Payout) {
 	s.t.Helper()
 	for _, index := range attestors {
-		require.NoError(s.t, s.adapters[index].SubmitPayouts(s.t.Context(), payouts))
+		require.NoError(s.t, s.adapters[index].SubmitPayouts(s.t.Context(), 0, payouts))
 	}
 	s.MineBlock()
 }
@@ -186,8 +189,8 @@ func (s *suite) checkPayoutUnderFaults() {
 		payout.OrderedTotal += 10
 		for attemptCount := 0; s.ReadBalance(payout.Address) < payout.OrderedTotal; attemptCount++ {
 			// A node may refuse an attempt, as for too low a fee.
-			err := errors.Join(s.adapters[0].SubmitPayouts(s.t.Context(), []*pb.Payout{payout}),
-				s.adapters[1].SubmitPayouts(s.t.Context(), []*pb.Payout{payout}))
+			err := errors.Join(s.adapters[0].SubmitPayouts(s.t.Context(), 0, []*pb.Payout{payout}),
+				s.adapters[1].SubmitPayouts(s.t.Context(), 0, []*pb.Payout{payout}))
 			switch attemptCount {
 			case 0:
 				injectFault()
@@ -213,4 +216,34 @@ func (s *suite) checkBlockedRecipient() {
 	s.SetBlocked(blocked.Address, false)
 	s.submitPayouts([]int{0}, blocked)
 	s.requireBalance(blocked.Address, 1)
+}
+
+func (s *suite) checkIncarnations() {
+	ctx, lost := s.t.Context(), &pb.Payout{Address: s.NewAddress(), OrderedTotal: 100}
+	startIncarnation := func(incarnationID uint64, attestors ...int) {
+		for _, index := range attestors {
+			require.NoError(s.t, s.adapters[index].StartIncarnation(ctx, incarnationID))
+			s.MineBlock()
+		}
+	}
+	s.SendDeposit("alice", 100)
+	s.SetBlocked(lost.Address, true)
+	s.submitPayouts([]int{0, 1}, lost)
+	s.SetBlocked(lost.Address, false)
+	startIncarnation(9, 2, 2)
+	startIncarnation(7, 0, 1)
+	if err := s.adapters[2].SubmitPayouts(ctx, 0, []*pb.Payout{lost}); err == nil {
+		s.t.Error("SubmitPayouts has succeeded for an earlier incarnation, expected an error")
+	}
+	for _, expected := range []int64{0, 1} {
+		require.NoError(s.t, s.adapters[expected].SubmitPayouts(ctx, 7, []*pb.Payout{{Address: lost.Address, OrderedTotal: 1}}))
+		s.MineBlock()
+		s.requireBalance(lost.Address, expected)
+	}
+	// A vote from before a start does not count, and no incarnation returns.
+	startIncarnation(9, 0)
+	startIncarnation(8, 0, 1)
+	startIncarnation(7, 0, 1)
+	s.FinalizeBlocks()
+	s.requireEvents(nil, 10, "alice:100", "started:7", "paid:1", "started:8")
 }

@@ -26,14 +26,13 @@ import (
 const stepInterval = time.Second
 
 func newAttestCommand() *cobra.Command {
-	var clusterID *string
 	var maxFeeGwei uint32
 	var metricsAddress string
 	signer := &ethereum.Signer{}
 	command := newSessionCommand("attest", "Report deposits to the ledger and sign its payouts, until interrupted",
 		"the `file` with this attestor's key, which needs funds for gas", func(s *session, command *cobra.Command) error {
 			signer.Key, signer.MaxFeePerGas = s.key, new(big.Int).Mul(big.NewInt(int64(maxFeeGwei)), big.NewInt(params.GWei))
-			service, err := s.newAttestor(signer, *clusterID)
+			service, err := s.newAttestor(signer)
 			if err != nil {
 				return err
 			}
@@ -61,7 +60,6 @@ func newAttestCommand() *cobra.Command {
 			}
 			return err
 		})
-	clusterID = addRequiredFlag(command, "cluster-id", "the `ID` that \"bind\" prints; a restore changes it")
 	command.Flags().Uint32Var(&maxFeeGwei, "max-fee", 200, "the highest fee for a unit of gas, in `gwei`")
 	command.Flags().DurationVar(&signer.ResendInterval, "resend-after", 36*time.Second, "when an unmined transaction is replaced, with higher fees")
 	command.Flags().StringVar(&metricsAddress, "metrics-address", "", "serve Prometheus metrics at this `HOST:PORT`")
@@ -69,7 +67,7 @@ func newAttestCommand() *cobra.Command {
 }
 
 // newAttestor checks the token and the key, which would otherwise fail only at the first deposit or payout.
-func (s *session) newAttestor(signer *ethereum.Signer, clusterID string) (*attestor.Attestor, error) {
+func (s *session) newAttestor(signer *ethereum.Signer) (*attestor.Attestor, error) {
 	identity, identityError := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
 	backing, backingError := s.api.GetBacking(s.ctx, &pb.GetBackingRequest{Ledger: s.ledger.Ledger})
 	vault, err := s.openVault()
@@ -86,5 +84,5 @@ func (s *session) newAttestor(signer *ethereum.Signer, clusterID string) (*attes
 		return nil, cmp.Or(err, fmt.Errorf("the key's address=%s is no attestor of the vault", address))
 	}
 	vault.Signer = signer
-	return &attestor.Attestor{API: s.api, Name: identity.Subject, Ledger: s.ledger.Ledger, ClusterID: clusterID, Adapter: vault}, nil
+	return &attestor.Attestor{API: s.api, Name: identity.Subject, Ledger: s.ledger.Ledger, Adapter: vault}, nil
 }

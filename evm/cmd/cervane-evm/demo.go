@@ -113,8 +113,7 @@ func (d *demo) startCluster(executable, directory string) (err error) {
 
 func (d *demo) startAttestors() error {
 	names := []string{"attestor-1", "attestor-2", "attestor-3"}
-	clusterID, err := d.bindVault(d.chain.Vault, names)
-	if err != nil {
+	if err := d.bindVault(d.chain.Vault, names); err != nil {
 		return err
 	}
 	for index, name := range names {
@@ -125,7 +124,7 @@ func (d *demo) startAttestors() error {
 		}
 		own := d.session
 		own.api = d.api.WithToken(token)
-		service, err := own.newAttestor(vault.Signer, clusterID)
+		service, err := own.newAttestor(vault.Signer)
 		if err != nil {
 			return err
 		}

@@ -83,12 +83,10 @@ func newBindCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			clusterID, err := s.bindVault(vault, strings.Split(*nameList, ","))
-			if err != nil {
+			if err := s.bindVault(vault, strings.Split(*nameList, ",")); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Ledger %d is backed by %s. Its attestors need --cluster-id %s\n",
-				s.ledger.Ledger, vault.DescribeVault().Id, clusterID)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Ledger %d is backed by %s.\n", s.ledger.Ledger, vault.DescribeVault().Id)
 			return err
 		})
 	vaultText = addRequiredFlag(command, "vault", "the vault's `address`")
@@ -96,25 +94,24 @@ func newBindCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) bindVault(vault *ethereum.Vault, attestors []string) (clusterID string, _ error) {
+func (s *session) bindVault(vault *ethereum.Vault, attestors []string) error {
 	scale, scaleError := ethereum.ReadScale(s.ctx, vault.Token, s.ledger.DecimalPlaces)
 	minDeposit, err := ethereum.CallMethod[uint64](vault.Contract, &bind.CallOpts{Context: s.ctx}, "MIN_DEPOSIT")
 	if err := cmp.Or(scaleError, err); err != nil {
-		return "", err
+		return err
 	}
 	if scale.Cmp(vault.Scale) != 0 {
-		return "", fmt.Errorf("the vault has scale=%s, expected %s for a ledger with %d decimal places", vault.Scale, scale, s.ledger.DecimalPlaces)
+		return fmt.Errorf("the vault has scale=%s, expected %s for a ledger with %d decimal places", vault.Scale, scale, s.ledger.DecimalPlaces)
 	}
 	request, description := &pb.GetBackingRequest{Ledger: s.ledger.Ledger}, vault.DescribeVault()
 	description.Attestors, description.MinPayout = attestors, int64(minDeposit)
 	// An approved binding needs no second approval.
 	if backing, _ := s.api.GetBacking(s.ctx, request); !proto.Equal(backing.GetVault(), description) {
 		if _, err := s.api.BindVault(s.ctx, &pb.BindVaultRequest{Ledger: request.Ledger, Vault: description, RequestId: rand.Text()}); err != nil {
-			return "", err
+			return err
 		}
 	}
-	listed, err := s.api.ListPayouts(s.ctx, &pb.ListPayoutsRequest{Ledger: request.Ledger})
-	return listed.GetClusterId(), err
+	return nil
 }
 
 func newDepositCommand() *cobra.Command {

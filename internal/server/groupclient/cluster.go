@@ -134,9 +134,6 @@ func (c *Cluster) DescribeLedger(ledger *Ledger) *pb.LedgerDescription {
 	}
 }
 
-// GetClusterID returns Config.ClusterID.
-func (c *Cluster) GetClusterID() string { return c.config.ClusterID }
-
 // RequireLogArchive returns an error if the cluster has none.
 func (c *Cluster) RequireLogArchive() *pb.Error {
 	if c.config.GetSettings().ArchiveCount == 0 {

@@ -63,7 +63,11 @@ func (l *Ledger) moveFunds(source transfer) {
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
-	if rejection := cmp.Or(l.checkNotRetired(), l.checkPaymentsAllowed(), l.checkCompleted(command.Payer)); rejection != nil {
+	suspension := l.checkPaymentsAllowed()
+	if suspension != nil && l.isRepeatedPayout(command) {
+		suspension = nil
+	}
+	if rejection := cmp.Or(l.checkNotRetired(), suspension, l.checkCompleted(command.Payer)); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {

@@ -42,6 +42,7 @@ func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
 			"ledger=%d has funds=%d that no vault backs, expected 0", l.config.ID, swap.Supply-l.getFreeSupply())
 	}
 	l.backing = &pb.Backing{Vault: vault}
+	l.replaceIncarnation(l.timeMS)
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_VaultId{VaultId: vault.Id}})
 	return &pb.LedgerResult{}
 }
@@ -80,9 +81,6 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	if err := swap.ValidateChainEvents(command.Events); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if rejection := l.checkPaymentsAllowed(); rejection != nil {
-		return rejection
-	}
 	if command.Events[0].Sequence != l.backing.LastEvent.GetSequence()+1 {
 		return accepted
 	}
@@ -103,7 +101,9 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	defer l.setActor(l.actor)
 	l.setActor(wire.Actor{})
 	for _, event := range command.Events {
-		l.applyChainEvent(event, slices.Contains(command.UnknownNames, event.Participant))
+		// A lost incarnation may have had that member, and paid its deposit out.
+		mayBeForgotten := l.paymentsSuspended && !l.backing.IsIncarnationStarted
+		l.applyChainEvent(event, !mayBeForgotten && slices.Contains(command.UnknownNames, event.Participant))
 	}
 	l.confirmPaidWithdrawals()
 	return accepted
@@ -123,9 +123,12 @@ func (l *Ledger) checkDepositsFit(events []*pb.ChainEvent) *pb.LedgerResult {
 // applyChainEvent modifies l.backing, which no query or snapshot has yet. A deposit that no member can get goes back.
 func (l *Ledger) applyChainEvent(event *pb.ChainEvent, isUnknownName bool) {
 	l.backing.DepositedTotal += event.Deposit
-	if event.Deposit == 0 {
+	switch {
+	case event.IncarnationId != 0:
+		l.backing.IsIncarnationStarted = event.IncarnationId == l.backing.IncarnationId
+	case event.Deposit == 0:
 		l.recordPayment(event.Address, event.PaidTotal)
-	} else if isUnknownName || l.isRetired() || !l.creditDeposit(event) {
+	case isUnknownName || l.isRetired() || !l.creditDeposit(event):
 		l.orderPayout(event.Address, event.Deposit)
 	}
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Chain{Chain: event}})
@@ -159,7 +162,7 @@ func (l *Ledger) checkBackedTransfer(command *pb.TransferCommand) *pb.LedgerResu
 	case !isAddress || address == "" || slices.Contains(vault.ExcludedAddresses, address):
 		return newRejection(invalid, "beneficiary=%q, but a withdrawal from ledger=%d needs an address that vault=%q can pay",
 			command.Beneficiary, l.config.ID, vault.Id)
-	case command.Amount < vault.MinPayout:
+	case command.Amount < vault.MinPayout && !l.isRepeatedPayout(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=%d is below min_payout=%d", command.Amount, vault.MinPayout)
 	case l.payouts.all.FindItem(address) == nil && l.payouts.all.GetCount() >= maxPayoutAddresses:
 		return newRejection(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,

@@ -4,11 +4,16 @@ import (
 	"math"
 	"testing"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+const (
+	codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	// unknownName is no member's.
+	unknownName = "dave"
+)
 
 func (s writeSender) bindVault(id string, expected pb.ErrorCode) {
 	s.t.Helper()
@@ -22,7 +27,8 @@ func (s writeSender) bindVault(id string, expected pb.ErrorCode) {
 func (s writeSender) attestEvent(event *pb.ChainEvent, expected pb.ErrorCode) {
 	s.t.Helper()
 	event.BlockHash, event.Address = "hash", "0xab"
-	s.expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: &pb.AttestCommand{Events: []*pb.ChainEvent{event}}}}, expected)
+	command := &pb.AttestCommand{Events: []*pb.ChainEvent{event}, UnknownNames: []string{unknownName}}
+	s.expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: command}}, expected)
 }
 
 func TestOnlyALedgerWithoutFundsGetsAVaultAndKeepsIt(t *testing.T) {
@@ -71,6 +77,10 @@ func TestBackedLedgerKeepsItsReportsAndTotalsAcrossRestarts(t *testing.T) {
 	for _, attestor := range []string{"a", "c"} {
 		f.asMember(attestor).attestEvent(&pb.ChainEvent{Sequence: 2, PaidTotal: 10}, codeSuccess)
 	}
+	incarnationID := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}}).Backing.IncarnationId
+	for _, attestor := range []string{"a", "c"} {
+		f.asMember(attestor).attestEvent(&pb.ChainEvent{Sequence: 3, IncarnationId: incarnationID}, codeSuccess)
+	}
 	f.restartLedger()
 	payouts := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: 9}}}).Payouts
 	pending := f.listWithdrawals(&pb.PendingQuery{}).Withdrawals
@@ -79,5 +89,61 @@ func TestBackedLedgerKeepsItsReportsAndTotalsAcrossRestarts(t *testing.T) {
 	}
 
 	f.requireAccepted(&pb.RevokedToken{TokenId: "removal", ExpiresAtMs: math.MaxInt64, RemovedMember: "carol"})
-	f.asMember("a").attestEvent(&pb.ChainEvent{Sequence: 3, Participant: "carol", Deposit: 1}, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	f.asMember("a").attestEvent(&pb.ChainEvent{Sequence: 4, Participant: "carol", Deposit: 1}, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+}
+
+func TestBackedLedgerThatHasLostDataMovesNothingUntilItKnowsEveryPayout(t *testing.T) {
+	t.Parallel()
+	const codeSuspended = pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED
+	for name, entry := range map[string]*machine.Entry{"restore": {FollowsRestore: true}, "accepted loss": {FollowsLoss: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			getIncarnationID := func() uint64 {
+				return f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}}).Backing.IncarnationId
+			}
+			sequence := uint64(0)
+			applyEvent := func(event *pb.ChainEvent) {
+				t.Helper()
+				sequence++
+				event.Sequence = sequence
+				f.asMember("a").attestEvent(event, codeSuccess)
+				f.asMember("b").attestEvent(event, codeSuccess)
+				f.restartLedger()
+			}
+			withdraw := func(payer, address string, amount int64, expected pb.ErrorCode) {
+				t.Helper()
+				f.expectCode(&pb.TransferCommand{RequestId: f.newRequestID(), Payer: payer, Payee: swap.Issuer, Amount: amount, Beneficiary: address}, expected)
+			}
+			resume := func(expected pb.ErrorCode) {
+				t.Helper()
+				f.expectCode(&pb.SetPausedCommand{RequestId: f.newRequestID()}, expected)
+			}
+			f.asOperator("olga").bindVault("vault", codeSuccess)
+			lostID := getIncarnationID()
+			applyEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+
+			f.index++
+			entry.Version, entry.Index, entry.TimeMS = f.version, f.index, f.timeMS
+			f.history.Apply(f.ledger, entry)
+			f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+			applyEvent(&pb.ChainEvent{IncarnationId: lostID})
+			withdraw("alice", "0xcd", 100, codeSuspended)
+			resume(codeInvalid)
+
+			applyEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 1})
+			applyEvent(&pb.ChainEvent{PaidTotal: 61})
+			applyEvent(&pb.ChainEvent{IncarnationId: getIncarnationID()})
+			resume(codeInvalid)
+			withdraw("alice", "0xab", 62, codeSuspended)
+			withdraw("alice", "0xAB", 60, codeSuccess)
+			withdraw(unknownName, "0xab", 1, codeSuccess)
+			resume(codeSuccess)
+			withdraw("alice", "0xcd", 40, codeSuccess)
+			payouts := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: 9}}}).Payouts
+			if len(payouts) != 1 || payouts[0].Address != "0xcd" || payouts[0].OrderedTotal != 40 {
+				t.Errorf("payouts=%v, expected only the new withdrawal of 40", payouts)
+			}
+		})
+	}
 }

@@ -177,6 +177,10 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.suspendPayments()
 	}
 	l.awaitsCompletion = l.awaitsCompletion || entry.FollowsLoss
+	if l.backing != nil && (followsBackup || entry.FollowsLoss) {
+		l.suspendPayments()
+		l.replaceIncarnation(entry.TimeMS)
+	}
 	l.revocations.AdvanceTime(l.version, l.timeMS, entry.TimeMS)
 	l.recordTimeGap(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)

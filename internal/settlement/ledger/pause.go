@@ -20,6 +20,9 @@ func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 	switch leaseMS := command.GetLeaseMs(); {
 	case command.LeaseMs == nil:
 		if !command.Paused || command.ResumePayments {
+			if err := l.checkPayoutsKnown(); err != nil && l.paymentsSuspended {
+				return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s, so it cannot resume yet", err.Message)
+			}
 			l.paymentsSuspended, l.awaitsCompletion = false, false
 		}
 		l.setPaused(command.Paused, 0)

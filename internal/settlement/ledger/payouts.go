@@ -76,17 +76,15 @@ func (l *Ledger) readBacking(query *pb.PendingQuery, result *pb.LedgerQueryResul
 	}
 	result.Backing = proto.CloneOf(l.backing)
 	result.Backing.OutstandingTotal = swap.Supply - l.accounts.GetAccount(l.accounts.FindNumber(swap.Issuer)).GetBalance()
-	switch {
-	case query.Limit == 0:
-	case l.paymentsSuspended || l.awaitsCompletion:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED, "ledger=%d orders no payout until an operator resumes it", l.config.ID)
-	case len(l.backing.Overpayments) > 0:
-		first := l.backing.Overpayments[0]
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-			"ledger=%d has lost withdrawals that its vault has paid, such as amount=%d to address=%s, and orders no payout until they are repeated",
-			l.config.ID, first.PaidTotal-first.OrderedTotal, first.Address)
-	default:
-		result.Payouts, result.NextPageToken = listPendingItems(&l.payouts.unpaid, query, func(payout *pb.Payout) *pb.Payout { return payout })
+	if query.Limit == 0 {
+		return nil
 	}
+	if err := l.checkPayoutsKnown(); err != nil {
+		return err
+	}
+	if l.paymentsSuspended || l.awaitsCompletion {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED, "ledger=%d orders no payout until an operator resumes it", l.config.ID)
+	}
+	result.Payouts, result.NextPageToken = listPendingItems(&l.payouts.unpaid, query, func(payout *pb.Payout) *pb.Payout { return payout })
 	return nil
 }

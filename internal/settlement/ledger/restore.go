@@ -25,5 +25,5 @@ func (l *Ledger) checkPaymentsAllowed() *pb.LedgerResult {
 		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-		"ledger=%d was restored from a backup, and moves no money until an operator resumes it", l.config.ID)
+		"ledger=%d was restored from a backup or has lost data, and moves no money until an operator resumes it", l.config.ID)
 }

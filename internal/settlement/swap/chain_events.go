@@ -22,9 +22,10 @@ func ValidateChainEvents(events []*pb.ChainEvent) *pb.Error {
 		}
 		amount := max(event.Deposit, event.PaidTotal)
 		if event.Sequence != events[0].Sequence+uint64(index) || len(event.Participant) > MaxIDBytes ||
-			event.Address != strings.ToLower(event.Address) || min(event.Deposit, event.PaidTotal) != 0 || amount == 0 || amount > Supply {
+			event.Address != strings.ToLower(event.Address) || min(event.Deposit, event.PaidTotal) != 0 || amount > Supply ||
+			(amount == 0) == (event.IncarnationId == 0) {
 			return pb.NewError(code, "events[%d] with sequence=%d must follow its predecessor, have a lower-case address, "+
-				"a name of at most %d bytes, and either a deposit or a paid_total", index, event.Sequence, MaxIDBytes)
+				"a name of at most %d bytes, and one of deposit, paid_total and incarnation_id", index, event.Sequence, MaxIDBytes)
 		}
 	}
 	return nil

@@ -184,9 +184,13 @@ type Backing struct {
 	Attestations []*Attestation `protobuf:"bytes,8,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The addresses that have received more than the ledger has ordered, which only a loss of its data can cause. It orders
 	// no payout until their withdrawals are repeated.
-	Overpayments  []*Payout `protobuf:"bytes,9,rep,name=overpayments,proto3" json:"overpayments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Overpayments []*Payout `protobuf:"bytes,9,rep,name=overpayments,proto3" json:"overpayments,omitempty"`
+	// A fencing token for payouts. The binding sets it, and each restore or accepted loss replaces it.
+	IncarnationId uint64 `protobuf:"varint,10,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	// The ledger has applied the event that started incarnation_id, and so knows every payout of its earlier incarnations.
+	IsIncarnationStarted bool `protobuf:"varint,11,opt,name=is_incarnation_started,json=isIncarnationStarted,proto3" json:"is_incarnation_started,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Backing) Reset() {
@@ -280,6 +284,20 @@ func (x *Backing) GetOverpayments() []*Payout {
 		return x.Overpayments
 	}
 	return nil
+}
+
+func (x *Backing) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
+func (x *Backing) GetIsIncarnationStarted() bool {
+	if x != nil {
+		return x.IsIncarnationStarted
+	}
+	return false
 }
 
 // Attestation is one attestor's report of the events after Backing.last_event.
@@ -595,9 +613,8 @@ type ListPayoutsResponse struct {
 	// Those with paid_total < ordered_total, by address.
 	Payouts       []*Payout `protobuf:"bytes,1,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	NextPageToken string    `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The state in which they were read. A restore changes cluster_id.
-	ClusterId     string   `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Backing       *Backing `protobuf:"bytes,4,opt,name=backing,proto3" json:"backing,omitempty"`
+	// The state in which they were read.
+	Backing       *Backing `protobuf:"bytes,3,opt,name=backing,proto3" json:"backing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,13 +659,6 @@ func (x *ListPayoutsResponse) GetPayouts() []*Payout {
 func (x *ListPayoutsResponse) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
-	}
-	return ""
-}
-
-func (x *ListPayoutsResponse) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
 	}
 	return ""
 }
@@ -731,7 +741,7 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\x9d\x03\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\xfa\x03\n" +
 	"\aBacking\x12'\n" +
 	"\x05vault\x18\x01 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x125\n" +
 	"\n" +
@@ -743,7 +753,10 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"paid_total\x18\x06 \x01(\x03R\tpaidTotal\x12+\n" +
 	"\x11outstanding_total\x18\a \x01(\x03R\x10outstandingTotal\x12;\n" +
 	"\fattestations\x18\b \x03(\v2\x17.cervane.v1.AttestationR\fattestations\x126\n" +
-	"\foverpayments\x18\t \x03(\v2\x12.cervane.v1.PayoutR\foverpayments\"s\n" +
+	"\foverpayments\x18\t \x03(\v2\x12.cervane.v1.PayoutR\foverpayments\x12%\n" +
+	"\x0eincarnation_id\x18\n" +
+	" \x01(\x04R\rincarnationId\x124\n" +
+	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\"s\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -762,13 +775,11 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x12ListPayoutsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\xb9\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x9a\x01\n" +
 	"\x13ListPayoutsResponse\x12,\n" +
 	"\apayouts\x18\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12-\n" +
-	"\abacking\x18\x04 \x01(\v2\x13.cervane.v1.BackingR\abacking\"d\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12-\n" +
+	"\abacking\x18\x03 \x01(\v2\x13.cervane.v1.BackingR\abacking\"d\n" +
 	"\rAttestCommand\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.cervane.v1.ChainEventR\x06events\x12#\n" +
 	"\runknown_names\x18\x02 \x03(\tR\funknownNamesB\x9e\x01\n" +

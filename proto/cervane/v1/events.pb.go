@@ -1069,20 +1069,22 @@ func (x *Withdrawal) GetPayoutTotal() int64 {
 	return 0
 }
 
-// ChainEvent is a deposit in a ledger's vault, or a payout from it.
+// ChainEvent is a deposit in a ledger's vault, a payout from it, or the start of an incarnation.
 type ChainEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The vault numbers its events from 1.
 	Sequence    uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	BlockNumber uint64 `protobuf:"varint,2,opt,name=block_number,json=blockNumber,proto3" json:"block_number,omitempty"`
 	BlockHash   string `protobuf:"bytes,3,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
-	// The depositor or the recipient.
+	// The depositor, the recipient, or the attestor that cast the second vote.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// A deposit has its amount, and the name that its depositor gave.
 	Deposit     int64  `protobuf:"varint,5,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	Participant string `protobuf:"bytes,6,opt,name=participant,proto3" json:"participant,omitempty"`
 	// A payout has the sum of all that the vault has paid to address.
-	PaidTotal     int64 `protobuf:"varint,7,opt,name=paid_total,json=paidTotal,proto3" json:"paid_total,omitempty"`
+	PaidTotal int64 `protobuf:"varint,7,opt,name=paid_total,json=paidTotal,proto3" json:"paid_total,omitempty"`
+	// From this event on, the vault pays only what the ledger with this Backing.incarnation_id orders.
+	IncarnationId uint64 `protobuf:"varint,8,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *ChainEvent) GetParticipant() string {
 func (x *ChainEvent) GetPaidTotal() int64 {
 	if x != nil {
 		return x.PaidTotal
+	}
+	return 0
+}
+
+func (x *ChainEvent) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
 	}
 	return 0
 }
@@ -1931,7 +1940,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\boperator\x18\n" +
 	" \x01(\tR\boperator\x12\x12\n" +
 	"\x04note\x18\v \x01(\tR\x04note\x12!\n" +
-	"\fpayout_total\x18\f \x01(\x03R\vpayoutTotal\"\xdf\x01\n" +
+	"\fpayout_total\x18\f \x01(\x03R\vpayoutTotal\"\x86\x02\n" +
 	"\n" +
 	"ChainEvent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
@@ -1942,7 +1951,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\adeposit\x18\x05 \x01(\x03R\adeposit\x12 \n" +
 	"\vparticipant\x18\x06 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
-	"paid_total\x18\a \x01(\x03R\tpaidTotal\"\xe7\x03\n" +
+	"paid_total\x18\a \x01(\x03R\tpaidTotal\x12%\n" +
+	"\x0eincarnation_id\x18\b \x01(\x04R\rincarnationId\"\xe7\x03\n" +
 	"\bApproval\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12/\n" +

@@ -645,6 +645,11 @@ func (m *ChainEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncarnationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncarnationId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.PaidTotal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaidTotal))
 		i--
@@ -1589,6 +1594,9 @@ func (m *ChainEvent) SizeVT() (n int) {
 	}
 	if m.PaidTotal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaidTotal))
+	}
+	if m.IncarnationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncarnationId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3579,6 +3587,25 @@ func (m *ChainEvent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PaidTotal |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncarnationId", wireType)
+			}
+			m.IncarnationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncarnationId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

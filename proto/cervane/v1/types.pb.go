@@ -59,7 +59,7 @@ const (
 	ErrorCode_ERROR_CODE_CURSOR_EXPIRED    ErrorCode = 21
 	ErrorCode_ERROR_CODE_CURRENCY_MISMATCH ErrorCode = 22
 	ErrorCode_ERROR_CODE_INTERNAL          ErrorCode = 23
-	// The ledger was restored from a backup, and moves no money until an operator resumes it.
+	// The ledger was restored from a backup or has lost data, and moves no money until an operator resumes it.
 	ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED ErrorCode = 24
 	// The creditor holds the obligation, so only an operator may write off any of it.
 	ErrorCode_ERROR_CODE_DISPUTED ErrorCode = 25

@@ -54,7 +54,7 @@ func (s *Service) ListPayouts(ctx context.Context, request *pb.ListPayoutsReques
 			return nil, err
 		}
 	}
-	response := &pb.ListPayoutsResponse{Payouts: archived.Payouts, Backing: archived.Backing, ClusterId: s.groups.GetClusterID()}
+	response := &pb.ListPayoutsResponse{Payouts: archived.Payouts, Backing: archived.Backing}
 	if len(archived.NextPageToken) > 0 {
 		response.NextPageToken = s.pageTokens.SealToken(request, &paging.Position{Token: archived.NextPageToken})
 	}

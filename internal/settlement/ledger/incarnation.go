@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A backed ledger that has lost data may have ordered payouts that it no longer knows. So it takes a new incarnation ID, and
+// moves no money until its vault has fenced the earlier ones, and their payouts are repeated. See journal/decisions/vault.md.
+
+// replaceIncarnation derives the ID from the current entry, which no lost history has had. A counter would be lost with the data.
+func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
+	digest := sha256.Sum256(fmt.Append(nil, l.config.ID, l.cursor, entryTimeMS))
+	l.backing = proto.CloneOf(l.backing)
+	l.backing.IncarnationId, l.backing.IsIncarnationStarted = binary.BigEndian.Uint64(digest[:])|1, false
+}
+
+// checkPayoutsKnown returns an error while the vault has made, or may yet make, a payout that the ledger has not ordered.
+func (l *Ledger) checkPayoutsKnown() *pb.Error {
+	const code = pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED
+	switch {
+	case l.backing == nil:
+	case !l.backing.IsIncarnationStarted:
+		return pb.NewError(code, "ledger=%d awaits the final block in which two attestors start its incarnation_id=%d in the vault",
+			l.config.ID, l.backing.IncarnationId)
+	case len(l.backing.Overpayments) > 0:
+		first := l.backing.Overpayments[0]
+		return pb.NewError(code, "ledger=%d awaits the repetition of lost withdrawals that its vault has paid, such as amount=%d to address=%s",
+			l.config.ID, first.PaidTotal-first.OrderedTotal, first.Address)
+	}
+	return nil
+}
+
+// isRepeatedPayout reports whether command is a withdrawal that the vault has already paid.
+func (l *Ledger) isRepeatedPayout(command *pb.TransferCommand) bool {
+	payout := l.payouts.all.FindItem(strings.ToLower(command.Beneficiary))
+	return payout != nil && command.Payee == swap.Issuer && command.Amount <= payout.PaidTotal-payout.OrderedTotal
+}
