@@ -47,7 +47,7 @@ func copyPackage(t *testing.T, source string) (packageDirectory, userDirectory s
 
 func installPython(t *testing.T) example {
 	python := cmp.Or(os.Getenv("CERVANE_PYTHON"), "python3")
-	if exec.Command(python, "-c", "import pip, setuptools, wheel").Run() != nil && os.Getenv("CERVANE_PYTHON") == "" {
+	if exec.Command(python, "-c", "import setuptools, pip, wheel").Run() != nil && os.Getenv("CERVANE_PYTHON") == "" {
 		t.Skip("python3 lacks pip, setuptools or wheel; CERVANE_PYTHON can name another")
 	}
 	source, user := copyPackage(t, "python")

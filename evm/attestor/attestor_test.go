@@ -32,6 +32,11 @@ func TestOneFalseAttestorNeitherIssuesNorBlocksFunds(t *testing.T) {
 	_, err := f.Operator.Deposit(ctx, &pb.FundsRequest{Ledger: 1, Participant: "bob", Amount: 1, RequestId: "wire"})
 	apitest.ExpectError(t, err, apierror.InvalidArgument, "funded only by deposits in vault")
 
+	vault := f.chain.Vault.DescribeVault()
+	vault.Attestors, vault.MinPayout = attestorNames, 1
+	_, err = f.Operator.BindVault(ctx, &pb.BindVaultRequest{Ledger: 2, Vault: vault, RequestId: "second"})
+	apitest.ExpectError(t, err, apierror.InvalidArgument, "already backs ledger=1")
+
 	depositor := ethereum.FormatAddress(crypto.PubkeyToAddress(f.chain.Depositor.PublicKey))
 	f.chain.SendDeposit("alice", 100)
 	f.chain.SendDeposit("alcie", 7)
@@ -56,6 +61,10 @@ func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {
 	runSteps := func() error { return errors.Join(runStep(t, first), runStep(t, second)) }
 	f.chain.SendDeposit("alice", 100)
 	f.mineUntil(func() error { return errors.Join(runSteps(), f.checkBalance("alice", 100), f.checkDrained()) })
+
+	checksummed := common.HexToAddress("0x5aaeb6053f3e94c9b9a09f33669435e7ef1beaed").Hex()
+	apitest.ExpectError(t, f.requestWithdrawal("alice", "typo", strings.Replace(checksummed, "5", "6", 1), 1), apierror.InvalidArgument, "EIP-55")
+	apitest.ExpectError(t, f.requestWithdrawal("alice", "large", checksummed, 101), pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
 
 	restartArchive := f.KillNodes("archive")
 	require.NoError(t, f.requestWithdrawal("alice", "payout", recipient, 60))

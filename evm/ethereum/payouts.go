@@ -17,9 +17,9 @@ import (
 
 const (
 	// A transaction has at most payoutsPerTransaction payouts, and gas for all to be paid, because another attestor's
-	// signatures may arrive before it.
-	payoutsPerTransaction = 100
-	gasPerPayout          = 120_000
+	// signatures may arrive before it. The vault gives a transfer 200,000, and EIP-7825 allows a transaction 16.7 million.
+	payoutsPerTransaction = 50
+	gasPerPayout          = 280_000
 	baseGas               = 300_000
 )
 

@@ -106,6 +106,7 @@ func FormatAddress(address common.Address) string { return strings.ToLower(addre
 func (v *Vault) DescribeVault() *pb.Vault {
 	return &pb.Vault{
 		Id: fmt.Sprintf("eip155:%s:%s", v.node.chainID, FormatAddress(v.Address)), AddressPattern: "0x[0-9a-f]{40}",
+		HasEip55Checksum:  true,
 		ExcludedAddresses: []string{FormatAddress(common.Address{}), FormatAddress(v.Address), FormatAddress(v.Token.Address)},
 	}
 }

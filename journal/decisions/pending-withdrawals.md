@@ -32,4 +32,5 @@ its parties. It costs some tens of bytes more than a packed form, and serves eve
 
 A deposit is read as a debt of the issuer, so it gets the control totals, the checks for subtotals and the retries of `obligation import`.
 That import protects itself against a spreadsheet that drops an ID's leading zeros by looking the padded IDs up. No query finds a deposit's ID, and a second
-deposit creates money, so the zeros are dropped at the first import too. A single deposit makes a new name a member; in a file, a misspelt name would take real funds, so it needs a flag.
+deposit creates money. The first design dropped the zeros at every import, so a row `000777` credited again what `account deposit --request-id 000777` had credited.
+Dropping them for every deposit would do the same to IDs that 0.4.0 stored. So the import sets a flag, and the ledger looks up each padding. A single deposit makes a new name a member; in a file, a misspelt name would take real funds, so it needs a flag.

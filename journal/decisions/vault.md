@@ -33,14 +33,23 @@ share no nonce, and sign no message that another chain could accept. The contrac
 A failed transfer is skipped. It gets a fixed amount of gas, because an estimate would otherwise find the least gas at which the call succeeds by skipping it.
 
 Totals make a repetition harmless, but a ledger that forgot a withdrawal could pay the same funds to another address. So a gateway lists payouts only if a leader that is attached to the log archive has applied
-the state that it read, with no accepted loss since. A restore can still go back further. It changes the cluster's ID, which the attestors pin, and the ledger then learns of the forgotten payouts from the chain, and orders none until they are repeated.
+the state that it read, with no accepted loss since. A restore or an accepted loss can still go back further.
+
+| Protection after a loss of data | Result |
+|---|---|
+| The attestors pin the cluster's ID, and wait until the ledger has read the chain as of their start | Paid twice in two tests on processes. `accept-loss` keeps the ID, and a payment that was mined but not final was unknown. Signatures for a blocked address also outlived a restore, and a later withdrawal of 1.00 released 100.00 |
+| Pay at most the caller's own total, and change the pinned ID at an accepted loss | Not built. A transaction of the lost history that is mined late would still pay |
+| **A fencing token** | Chosen |
+
+At its binding and at each loss, the ledger takes a new incarnation ID. Two attestors start it in the vault, which from then on refuses every other ID and forgets its signatures. That is a numbered event like a deposit,
+so a ledger that has applied it knows every payout of its earlier incarnations. Until then, and until those are repeated, it moves no money and cannot be resumed; otherwise a member could spend the funds that it had withdrawn.
+While it reads the lost interval it credits every name, because returning the deposit of a forgotten member that had withdrawn it stopped all payouts.
 
 ## Result
 
 `go test -C evm ./attestor -run UnderFaults -operation-count 10000 -seed 77`, one run of 56 s on a busy machine: 4,681 final deposits and 5,532 withdrawals reconciled exactly with each member's balance, each
 recipient's tokens and the vault's holdings. The faults were reorganisations of 1 to 3 blocks, dropped transactions, fee spikes, finality stalls, outages of the chain during which a cycle settled,
-and kills of the ledger's leader and the log archive. The attestors ran in the test's process, and were cancelled and replaced instead of killed. No test loses a backed ledger's disks or restores it;
-one makes a payout that the ledger has not ordered, which is what a restored ledger sees.
+and kills of the ledger's leader and the log archive. The attestors ran in the test's process, and were cancelled and replaced instead of killed. That run preceded the fencing token.
 
 ## Not built
 

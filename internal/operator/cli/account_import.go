@@ -16,7 +16,7 @@ func newAccountImportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Make the deposits in a CSV file (operators only)",
 		Long: `Deposit every row of a CSV file with the columns id, participant, ledger and amount.
-The id, such as the bank's reference, is the deposit's request ID. A number's leading zeros are dropped.
+The id, such as the bank's reference, is the deposit's request ID. A number repeats an earlier one with other leading zeros.
 Every other column with a value, except currency, needs --column or --ignore.
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is deposited.
 A repeated row changes nothing, so an import that was interrupted can simply be repeated.`,
@@ -71,6 +71,8 @@ func (j *importJob) loadDeposits(options dayfile.ReadOptions, addsMembers bool) 
 }
 
 func buildDeposit(row *dayfile.Obligation) *pb.Write {
-	request := &pb.FundsRequest{Ledger: row.Ledger, Participant: row.Creditor, Amount: row.Amount, RequestId: row.ID}
+	request := &pb.FundsRequest{
+		Ledger: row.Ledger, Participant: row.Creditor, Amount: row.Amount, RequestId: row.ID, IgnoresLeadingZeros: true,
+	}
 	return &pb.Write{Kind: &pb.Write_Deposit{Deposit: request}}
 }

@@ -2,7 +2,6 @@ package dayfile
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
@@ -24,10 +23,6 @@ func (r *Reader) LoadDeposits(path string) (*Book, error) {
 func parseDeposit(r *row) Obligation {
 	r.rejectNonDebt()
 	deposit := Obligation{Row: r.number, Debtor: swap.Issuer, ID: r.getID()}
-	// A spreadsheet drops leading zeros, and a file that it has saved must not deposit again.
-	if strings.Trim(deposit.ID, "0123456789") == "" && deposit.ID != "" {
-		deposit.ID = strings.TrimLeft(deposit.ID[:len(deposit.ID)-1], "0") + deposit.ID[len(deposit.ID)-1:]
-	}
 	deposit.Creditor, deposit.Ledger = r.getParticipant("participant"), r.getLedger()
 	deposit.Amount = r.getMoney(deposit.Ledger, 1, swap.MaxAmount)
 	return deposit

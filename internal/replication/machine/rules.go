@@ -236,6 +236,8 @@ const (
 	VersionApprovals = 7
 	// VersionVaults: a ledger applies pb.BindVaultRequest and pb.AttestCommand.
 	VersionVaults = 7
+	// VersionPaddedIDs lets a deposit repeat one whose numeric ID has other leading zeros.
+	VersionPaddedIDs = 7
 )
 
 // VersionCashLegs: a leg may have a purpose in place of obligations, a ledger keeps trades, and a shard takes a trade's

@@ -120,6 +120,9 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 		return &pb.LedgerResult{Error: newDelegationError("approve a write")}
 	case isRemoved(decided.Participant) || isRemoved(decided.Counterparty):
 		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "a party has been removed since the write was sent")
+	case l.describeLargeWrite(stored.Command).GetAmount() > decided.Amount:
+		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"the obligation has grown beyond amount=%d of approval_id=%s; send the write again", decided.Amount, decided.Id)
 	}
 	l.setActor(wire.NewActor(decided.Requester.Role, decided.Requester.Subject, decided.Requester.TokenId))
 	decided.Error = l.applyStoredWrite(stored.Command, rejection).Error

@@ -25,6 +25,9 @@ func (l *Ledger) describeLargeWrite(command *pb.LedgerCommand) *pb.Approval {
 			Kind: pb.ActionKind_ACTION_KIND_POST, Participant: post.Debtor, Counterparty: post.Creditor, Amount: post.Amount,
 			WriteId: post.Id, Details: describeValueDate(post.ValueDate),
 		}
+		if post.Urgent {
+			approval.Details = strings.TrimSpace("urgent=true " + approval.Details)
+		}
 	case *pb.LedgerCommand_Amend:
 		owner, requestID = kind.Amend.Debtor, kind.Amend.RequestId
 		approval = l.describeDebtChange(pb.ActionKind_ACTION_KIND_AMEND, owner, kind.Amend.Id)
@@ -74,6 +77,9 @@ func (l *Ledger) describeLargeWrite(command *pb.LedgerCommand) *pb.Approval {
 		change := kind.SetApprovalThreshold
 		requestID = change.RequestId
 		approval = &pb.Approval{Kind: pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, Amount: change.Amount, WriteId: requestID}
+		if change.Amount == 0 {
+			approval.Details = "removes the threshold"
+		}
 	}
 	isRemoval := approval.GetKind() == pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD && approval.Amount == 0
 	// This ledger cannot value the second side of a trade, or what attestors can issue, so those count as large.

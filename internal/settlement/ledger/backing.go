@@ -162,6 +162,8 @@ func (l *Ledger) checkBackedTransfer(command *pb.TransferCommand) *pb.LedgerResu
 	case !isAddress || address == "" || slices.Contains(vault.ExcludedAddresses, address):
 		return newRejection(invalid, "beneficiary=%q, but a withdrawal from ledger=%d needs an address that vault=%q can pay",
 			command.Beneficiary, l.config.ID, vault.Id)
+	case vault.HasEip55Checksum && !swap.HasValidEIP55Checksum(command.Beneficiary):
+		return newRejection(invalid, "beneficiary=%q has a wrong EIP-55 checksum, so it is probably mistyped", command.Beneficiary)
 	case command.Amount < vault.MinPayout && !l.isRepeatedPayout(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=%d is below min_payout=%d", command.Amount, vault.MinPayout)
 	case l.payouts.all.FindItem(address) == nil && l.payouts.all.GetCount() >= maxPayoutAddresses:

@@ -228,6 +228,20 @@ func TestApprovalCoversOnlyTheWriteThatWasListed(t *testing.T) {
 	}
 }
 
+func TestApprovalFailsIfTheDebtHasGrownBeyondItsAmount(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	olga := f.asOperator("olga")
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	f.asMember("alice").expectWrite(&pb.PostCommand{Debtor: "alice", Id: "growing", Creditor: "bob", Amount: 11}, codeSuccess)
+	id := olga.expectWrite(&pb.PayObligationCommand{RequestId: "pay", Debtor: "alice", Id: "growing"}, codeApprovalPending).Approval.Id
+	f.asMember("alice").expectWrite(&pb.AmendCommand{RequestId: "raise", Debtor: "alice", Id: "growing", Amount: 12}, codeSuccess)
+	if approval := f.asOperator("pavel").decideApproval(id, pb.ApprovalApproved, codeSuccess).Approval; approval.Error.GetCode() != codeForbidden {
+		t.Errorf("approval={%v}, expected the payment to be refused", approval)
+	}
+	f.expectFunds("alice", 100, 0, 0)
+}
+
 func TestPostThatAwaitsItsApprovalGetsNoHint(t *testing.T) {
 	t.Parallel()
 	f := &predictorFixture{fixture: newFundedFixture(t), t: t}

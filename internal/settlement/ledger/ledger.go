@@ -296,6 +296,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.applyOnce(kind.UpdateSettings.Participant, kind.UpdateSettings.RequestId, command,
 			func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
 	case *pb.LedgerCommand_Transfer:
+		l.adoptPaddedID(kind.Transfer)
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
 			func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
 	case *pb.LedgerCommand_DecideWithdrawal:

@@ -263,3 +263,28 @@ func addNextAttempt(rejection *pb.LedgerResult, rejectedAttempt uint32) *pb.Ledg
 	rejection.Error.Message += fmt.Sprintf("; once the cause is removed, post it with attempt=%d", rejectedAttempt+1)
 	return rejection
 }
+
+// maxPaddedIDDigits exceeds the length of a bank's reference.
+const maxPaddedIDDigits = 40
+
+// adoptPaddedID gives a command with IgnoresLeadingZeros the spelling of its ID that is already used, if any, so that it
+// repeats that write. It clears the flag, which is no part of the write's digest.
+func (l *Ledger) adoptPaddedID(command *pb.TransferCommand) {
+	if !command.IgnoresLeadingZeros || l.version < machine.VersionPaddedIDs {
+		return
+	}
+	command.IgnoresLeadingZeros = false
+	isUsed := func(id string) bool {
+		_, isFound := l.history.GetID(machine.NewIDKey(idRequest, command.Payer, id))
+		return isFound
+	}
+	if strings.Trim(command.RequestId, "0123456789") != "" || command.RequestId == "" || isUsed(command.RequestId) {
+		return
+	}
+	for id := cmp.Or(strings.TrimLeft(command.RequestId, "0"), "0"); len(id) <= maxPaddedIDDigits; id = "0" + id {
+		if isUsed(id) {
+			command.RequestId = id
+			return
+		}
+	}
+}

@@ -758,10 +758,12 @@ type FundsRequest struct {
 	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	Amount      int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// A deposit's is unique among all deposits on the ledger.
-	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Currency      string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency  string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	// A request_id of up to 40 digits also repeats an earlier one that differs only in leading zeros, which spreadsheets drop.
+	IgnoresLeadingZeros bool `protobuf:"varint,6,opt,name=ignores_leading_zeros,json=ignoresLeadingZeros,proto3" json:"ignores_leading_zeros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FundsRequest) Reset() {
@@ -827,6 +829,13 @@ func (x *FundsRequest) GetCurrency() string {
 		return x.Currency
 	}
 	return ""
+}
+
+func (x *FundsRequest) GetIgnoresLeadingZeros() bool {
+	if x != nil {
+		return x.IgnoresLeadingZeros
+	}
+	return false
 }
 
 // Write is one item of a batch or stream.
@@ -6557,14 +6566,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x9b\x01\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xcf\x01\n" +
 	"\fFundsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xbc\b\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x122\n" +
+	"\x15ignores_leading_zeros\x18\x06 \x01(\bR\x13ignoresLeadingZeros\"\xbc\b\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +

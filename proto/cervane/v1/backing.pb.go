@@ -35,9 +35,11 @@ type Vault struct {
 	// Beneficiaries that could never be paid.
 	ExcludedAddresses []string `protobuf:"bytes,4,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
 	// The least withdrawal.
-	MinPayout     int64 `protobuf:"varint,5,opt,name=min_payout,json=minPayout,proto3" json:"min_payout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinPayout int64 `protobuf:"varint,5,opt,name=min_payout,json=minPayout,proto3" json:"min_payout,omitempty"`
+	// A beneficiary in mixed case must have the checksum of EIP-55.
+	HasEip55Checksum bool `protobuf:"varint,6,opt,name=has_eip55_checksum,json=hasEip55Checksum,proto3" json:"has_eip55_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Vault) Reset() {
@@ -103,6 +105,13 @@ func (x *Vault) GetMinPayout() int64 {
 		return x.MinPayout
 	}
 	return 0
+}
+
+func (x *Vault) GetHasEip55Checksum() bool {
+	if x != nil {
+		return x.HasEip55Checksum
+	}
+	return false
 }
 
 type BindVaultRequest struct {
@@ -729,14 +738,15 @@ var File_cervane_v1_backing_proto protoreflect.FileDescriptor
 const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/backing.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xac\x01\n" +
+	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xda\x01\n" +
 	"\x05Vault\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tattestors\x18\x02 \x03(\tR\tattestors\x12'\n" +
 	"\x0faddress_pattern\x18\x03 \x01(\tR\x0eaddressPattern\x12-\n" +
 	"\x12excluded_addresses\x18\x04 \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
-	"min_payout\x18\x05 \x01(\x03R\tminPayout\"r\n" +
+	"min_payout\x18\x05 \x01(\x03R\tminPayout\x12,\n" +
+	"\x12has_eip55_checksum\x18\x06 \x01(\bR\x10hasEip55Checksum\"r\n" +
 	"\x10BindVaultRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x12\x1d\n" +

@@ -48,6 +48,16 @@ func (m *Vault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasEip55Checksum {
+		i--
+		if m.HasEip55Checksum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MinPayout != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPayout))
 		i--
@@ -675,6 +685,9 @@ func (m *Vault) SizeVT() (n int) {
 	if m.MinPayout != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPayout))
 	}
+	if m.HasEip55Checksum {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1074,6 +1087,26 @@ func (m *Vault) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEip55Checksum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEip55Checksum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

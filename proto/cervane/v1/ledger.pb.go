@@ -1523,10 +1523,12 @@ type TransferCommand struct {
 	Payee     string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
 	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// A withdrawal with a beneficiary is pending until an operator decides it.
-	Beneficiary   string `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
-	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Beneficiary string `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	Reference   string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// As in FundsRequest.
+	IgnoresLeadingZeros bool `protobuf:"varint,7,opt,name=ignores_leading_zeros,json=ignoresLeadingZeros,proto3" json:"ignores_leading_zeros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TransferCommand) Reset() {
@@ -1599,6 +1601,13 @@ func (x *TransferCommand) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *TransferCommand) GetIgnoresLeadingZeros() bool {
+	if x != nil {
+		return x.IgnoresLeadingZeros
+	}
+	return false
 }
 
 // ConfigureAccountCommand opens the account if needed and changes the settings that are present.
@@ -6518,7 +6527,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
 	"\x05party\x18\x04 \x01(\tR\x05party\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1a\n" +
-	"\boperator\x18\x06 \x01(\tR\boperator\"\xb4\x01\n" +
+	"\boperator\x18\x06 \x01(\tR\boperator\"\xe8\x01\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -6526,7 +6535,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12 \n" +
 	"\vbeneficiary\x18\x05 \x01(\tR\vbeneficiary\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\tR\treference\"\x9a\x02\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x122\n" +
+	"\x15ignores_leading_zeros\x18\a \x01(\bR\x13ignoresLeadingZeros\"\x9a\x02\n" +
 	"\x17ConfigureAccountCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +

@@ -56,12 +56,15 @@ func TestRevokedTokenCallsNoWriteMethodOnAGatewayWithoutLedgers(t *testing.T) {
 	f, ctx := apitest.StartFixture(t, apitest.TwoGateways...), apitest.NewTestContext(t)
 	f.Operator = f.NewGatewayClient(t, 1)
 	leaked, valid := issueOperatorToken(t, f.Operator, "leaked"), issueOperatorToken(t, f.Operator, "valid")
-	staleAPI, staleHTTP := f.NewGatewayClient(t, 0), f.NewPlainClient(t)
-	staleHTTP.Token = leaked.Token
+	leakedAuditor := f.IssueThroughGateway(t, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_AUDITOR, Subject: "attestor"})
+	staleAPI, staleHTTP, auditorHTTP := f.NewGatewayClient(t, 0), f.NewPlainClient(t), f.NewPlainClient(t)
+	staleHTTP.Token, auditorHTTP.Token = leaked.Token, leakedAuditor.Token
 	require.NoError(t, apitest.GetError(staleAPI.GetIdentity(ctx, &pb.GetIdentityRequest{})))
 
 	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
-	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: leaked.Token})))
+	for _, token := range []string{leaked.Token, leakedAuditor.Token} {
+		require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
+	}
 	restartLedger := f.KillNodes("ledger/1")
 	// The calls begin after the promised 2.5 s.
 	time.Sleep(3 * time.Second)
@@ -89,7 +92,11 @@ func TestRevokedTokenCallsNoWriteMethodOnAGatewayWithoutLedgers(t *testing.T) {
 			if request := requests[name]; request != nil {
 				body = protojson.Format(request)
 			}
-			status, _, content := staleHTTP.SendRequest(t, http.MethodPost,
+			caller := staleHTTP
+			if name == "AttestEvents" {
+				caller = auditorHTTP
+			}
+			status, _, content := caller.SendRequest(t, http.MethodPost,
 				"/"+cervanev1connect.ClearingServiceName+"/"+name, "application/json", body)
 			if status != http.StatusServiceUnavailable || !strings.Contains(string(content), gateErrorText) {
 				t.Errorf("status=%d body=%s, expected 503 and %q", status, content, gateErrorText)

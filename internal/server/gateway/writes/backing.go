@@ -17,8 +17,29 @@ func (s *Service) BindVault(ctx context.Context, request *pb.BindVaultRequest) (
 	if err := lookalike.ValidateNewID("request_id", request.RequestId); err != nil {
 		return nil, err
 	}
+	if err := s.checkVaultUnused(ctx, request); err != nil {
+		return nil, err
+	}
 	command := &pb.BindVaultRequest{Vault: request.Vault, RequestId: request.RequestId}
 	return s.newWritePlan(ctx).executeVaultCommand(ctx, request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_BindVault{BindVault: command}})
+}
+
+// checkVaultUnused refuses a vault that backs another ledger, because both would credit its deposits.
+func (s *Service) checkVaultUnused(ctx context.Context, request *pb.BindVaultRequest) *pb.Error {
+	for index, ledger := range s.groups.Ledgers {
+		if uint32(index+1) == request.Ledger || ledger.CheckVersion(machine.VersionVaults) != nil {
+			continue
+		}
+		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}})
+		switch {
+		case err.GetCode() == apierror.NotFound:
+		case err != nil:
+			return err
+		case result.Backing.Vault.Id == request.Vault.GetId():
+			return pb.NewError(apierror.InvalidArgument, "vault=%q already backs ledger=%d", request.Vault.GetId(), index+1)
+		}
+	}
+	return nil
 }
 
 // AttestEvents implements ClearingService.

@@ -148,6 +148,7 @@ func routeFunds(client *access.Caller, request *pb.FundsRequest, isDeposit bool)
 	err := client.ResolveOwner("participant", &participant)
 	command := &pb.TransferCommand{
 		RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount,
+		IgnoresLeadingZeros: request.IgnoresLeadingZeros,
 	}
 	if isDeposit {
 		command.Payer, command.Payee = swap.Issuer, participant
@@ -163,7 +164,11 @@ func finishTransfer(
 		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
 		lookalike.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_Transfer{Transfer: command}
-	return routedCommand{ledger: ledger, currency: currency, command: &pb.LedgerCommand{Kind: kind}}, err
+	routed := routedCommand{ledger: ledger, currency: currency, command: &pb.LedgerCommand{Kind: kind}}
+	if command.IgnoresLeadingZeros {
+		routed.minVersion = machine.VersionPaddedIDs
+	}
+	return routed, err
 }
 
 func routePayment(client *access.Caller, request *pb.PayObligationRequest) (routedCommand, *pb.Error) {

@@ -86,6 +86,11 @@ function createDecisionPage(name, title, filters, renderCard) {
   };
 }
 
+/** Keeps a long text from pushing the buttons out of view. @param {string} text */
+function createWrappedText(text) {
+  return createElement('span', {class: 'long-id'}, text);
+}
+
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createWithdrawalsPage(parameters) {
   const page = 'withdrawals';
@@ -103,8 +108,8 @@ export function createWithdrawalsPage(parameters) {
       {title: 'Participant', getCell: ({participant}) => createParticipantLink(participant)},
       {title: 'ID', getCell: ({id}) => createIdText(id)},
       {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) => formatMoney(ledger, amount)},
-      {title: 'Beneficiary', getCell: ({beneficiary}) => beneficiary},
-      {title: 'Reference', getCell: ({reference}) => reference || undefined},
+      {title: 'Beneficiary', getCell: ({beneficiary}) => createWrappedText(beneficiary)},
+      {title: 'Reference', getCell: ({reference}) => (reference ? createWrappedText(reference) : undefined)},
       {title: 'Decision', getCell: createDecision},
     ], response.withdrawals, getEmptyText(response)));
   });
@@ -112,7 +117,8 @@ export function createWithdrawalsPage(parameters) {
 
 /** @param {Approval} approval */
 function describeWrite({ledger, writeId, details, amendedAmount}) {
-  return [writeId, details, amendedAmount !== '0' && `total ${formatMoney(ledger, amendedAmount)}`].filter(Boolean).join(', ');
+  const parts = [writeId, details, amendedAmount !== '0' && `total ${formatMoney(ledger, amendedAmount)}`];
+  return createWrappedText(parts.filter(Boolean).join(', '));
 }
 
 /** @param {URLSearchParams} parameters @returns {Page} */
@@ -123,8 +129,8 @@ export function createApprovalsPage(parameters) {
     const response = await readListPage('ListApprovals',
       {pageToken, limit, allowPartial, ledger: Number(parameters.get('ledger'))});
     /** @param {Approval} approval */
-    const createDecision = ({ledger, id, kind, amount, requester}) => panel.createButtons('DecideApproval', {ledger, id},
-      `${formatEnum(kind)} of ${formatMoney(ledger, amount)} by ${requester.subject}`,
+    const createDecision = ({ledger, id, kind, amount, requester, details}) => panel.createButtons('DecideApproval', {ledger, id},
+      `${formatEnum(kind)} of ${formatMoney(ledger, amount)} by ${requester.subject}${details ? ` (${details})` : ''}`,
       [['Approve', 'APPROVAL_STATE_APPROVED', requester.subject === session.identity.subject],
         ['Reject', 'APPROVAL_STATE_REJECTED']]);
     return createPagedCard(`${response.approvals.length} shown`, {page, parameters}, response, createTable([

@@ -1,0 +1,27 @@
+package swap
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"golang.org/x/crypto/sha3"
+)
+
+// HasValidEIP55Checksum reports whether address, which is "0x" and 40 hexadecimal digits, has the case that EIP-55 gives it.
+// Digits of one case have no checksum, and are valid.
+func HasValidEIP55Checksum(address string) bool {
+	digits := address[min(len(address), len("0x")):]
+	lowerDigits := strings.ToLower(digits)
+	if digits == lowerDigits || digits == strings.ToUpper(digits) {
+		return true
+	}
+	hash := sha3.NewLegacyKeccak256()
+	hash.Write([]byte(lowerDigits))
+	nibbles := hex.EncodeToString(hash.Sum(nil))
+	for index := range min(len(digits), len(nibbles)) {
+		if isUpper := 'A' <= digits[index] && digits[index] <= 'F'; digits[index] > '9' && isUpper != (nibbles[index] >= '8') {
+			return false
+		}
+	}
+	return true
+}
