@@ -35,7 +35,7 @@ func listInvoiceCases(base Load) []Benchmark {
 	due.Target, due.execute = "netted in 50 s, and each unrelated pair within 2 s", executeValueDate
 	month := createCase("month", 20_000, 200_000, 30, "history_retention=72h", "id_retention=120h")
 	month.Summary = "30 accelerated business days of invoices on terms of up to 10 days, with closes, expiry and backups"
-	month.Target, month.execute = "memory, disk beyond the day archive and the cost of a posting level off", executeMonth
+	month.Target, month.execute = "memory, disk and the cost of a posting level off", executeMonth
 	return []Benchmark{open, due, month}
 }
 

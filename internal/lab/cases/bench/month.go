@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -21,6 +23,9 @@ const (
 	// monthBalance lets each close pay what the netting has left.
 	monthBalance        = 1e12
 	backupAttachTimeout = time.Minute
+	// A closed day moves to the continuous backup's location at movedDayAge, which is also the real time between two moves.
+	movedDayAge              = 10 * time.Second
+	continuousBackupInterval = 5 * time.Second
 )
 
 // monthRun is the state of one execution of the month case.
@@ -39,6 +44,12 @@ type monthRun struct {
 func executeMonth(ctx context.Context, s *session) error {
 	return s.withInvoiceCluster(ctx, monthBalance, func(c *invoiceCluster) error {
 		r := &monthRun{invoiceCluster: c, dueCounts: map[string]int{}}
+		if err := recovery.EnableBackup(ctx, c.local.Access, config.Backup{
+			Location: objectstore.Location{Address: r.getPath("continuous-backup")},
+			Interval: continuousBackupInterval, Retention: time.Minute, MoveDaysAfter: movedDayAge,
+		}); err != nil {
+			return err
+		}
 		firstDate, err := c.startNextDate(ctx)
 		for day := 1; err == nil && day <= s.load.DayCount; day++ {
 			isLast := day == s.load.DayCount
@@ -106,8 +117,12 @@ func (r *monthRun) addPeriodFigures(ctx context.Context, day int) error {
 	return err
 }
 
+func (r *monthRun) getPath(name string) string {
+	return filepath.Join(filepath.Dir(r.local.ClusterFile), name)
+}
+
 func (r *monthRun) measureBackup(ctx context.Context, day int) error {
-	directory, startTime := filepath.Join(filepath.Dir(r.local.ClusterFile), "month-backup"), time.Now()
+	directory, startTime := r.getPath("month-backup"), time.Now()
 	if _, err := recovery.CreateBackup(ctx, r.local.Access, directory, backupAttachTimeout); err != nil {
 		return fmt.Errorf("back up day=%d: %w", day, err)
 	}
