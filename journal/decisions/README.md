@@ -24,6 +24,7 @@
 - [The shard's data path](coordinator-data-path.md)
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
+- [Debts that are not due live on disk](deferred-debts.md)
 - [Defaults that did not match their sources](deployment-defaults.md)
 - [The disk limits the main job on one machine](disk-bandwidth.md)
 - [Exclusion must not cost a healthy majority its quorum](exclusion-liveness.md)
@@ -109,6 +110,7 @@
 - [A member's tokens are revoked by epoch](token-epochs.md) (known issue)
 - [Trades settle payment versus payment](trades.md)
 - [Used IDs, new attempts and write-offs](used-ids.md)
+- [The pace of a value date](value-date-release.md)
 - [A ledger backed by a vault](vault.md)
 - [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
 - [The shape of generated traffic](workload-shape.md)

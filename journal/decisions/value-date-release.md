@@ -1,0 +1,45 @@
+# The pace of a value date
+
+## Problem
+
+Each entry made up to 20,000 debts nettable, whatever else was queued. Under load a ledger applies hundreds of entries a second, so it did little else: with 10 million
+debts on one date, writes waited up to 8 s and unrelated cycles 16 s. An idle ledger, with five entries a second, was limited to 100,000 debts a second instead.
+
+## Design
+
+The pace must be equal on all replicas, so it can depend only on the log. But how much time a ledger has is known only outside the state machine. So it has two parts:
+
+- **A floor by the ledger's time:** 1,000 debts in each 50 ms. It needs no other component.
+- **Requests of the leader** (`node/ledger_release.go`). Every 50 ms it logs a command for up to 25,000 more. The number grows by 1,000 while the apply loop was less than 60% busy,
+  and falls by a quarter otherwise. Several commands in one entry count as one, so a ledger that is behind does not make up for them. A close's round asks for 20,000 itself.
+
+Debts are released by due time and then by sequence, which keeps each pair's oldest debt first and is the order of their [rows](deferred-debts.md). The four partitions
+store them in parallel. A command or a client's leg that names a due debt releases it at once. The finder searches released debts after new posts.
+
+The release stops at 22.5 million debts in memory, so that posts that are due still find capacity. A close then does not wait for it.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| A higher fixed rate | It fits one machine and one load. |
+| The finder asks for more | It is end-to-end, but the finder buffers released debts cheaply and gives them a lower priority, and the release would depend on a finder that runs. |
+| Round robin by debtor | It needs a further index, and a debtor has at most a million debts, which take a few seconds. |
+
+## Results
+
+`cervane bench value-date` on 0b026e70: 10 million invoices among a million members, one replica and no commit delay. These are single runs on a 32-core machine, on which two
+other cases ran at the same time on other cores. The figures for 0.4.0 are from two earlier runs of similar invoices, on four cores of a busy machine.
+
+| | 0.4.0 | 4 cores | 14 cores | Target |
+|---|---|---|---|---|
+| Released after | | 61 s | 65 s | |
+| Netted after | 109, 115 s | 122 s | 95 s | **Missed**: 50 s |
+| Slowest unrelated post | 6, 8 s | 0.09 s | 0.06 s | |
+| Slowest unrelated cycle | 13.6, 16.2 s | 0.34 s | 0.80 s | 2 s |
+| CPU of the ledger, the finder and the shard | | 147, 177, 41 s | 167, 213, 45 s | |
+
+The netting is 16.6 million legs. On four cores its 364 s of CPU alone take 91 s. With 14 cores the release was no faster, at 150,000 debts a second, so the pace and not the CPU limited it.
+
+A likely cause, which is not tested: the pacer holds the apply loop at 60%, and the ledger's workers start only at 70%, so the legs never get them. The latency has room for a
+higher share. The finder also needed 30 s after the last release.
