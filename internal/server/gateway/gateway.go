@@ -162,7 +162,7 @@ func New(config Config) (*Gateway, error) {
 		Shards: config.Cluster.Settings.GetShards(), GetSettings: config.GetSettings, HasRefundGuard: hasRefundGuard,
 		Logger: config.Logger, Registerer: registerer,
 	}, groups, pageTokens)
-	g.moveService = moves.NewService(config.Name, groups, g.cycleService, g.members, g.quotas, config.Logger, registerer)
+	g.moveService = moves.NewService(config.Name, groups, g.cycleService, g.members, g.actionService, g.quotas, config.Logger, registerer)
 	g.tradeService = trades.NewService(config.Name, groups, g.cycleService, pageTokens, registerer)
 	g.SettleTrade = g.SettleMatchedTrade
 	g.dayService = days.NewService(days.Config{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -24,6 +25,21 @@ const (
 
 func getIDKey(submissionID string) machine.IDKey {
 	return machine.NewIDKey(idSubmission, "", submissionID)
+}
+
+// getMoveKey is that of a requested move's second used ID, which has its wire.Submission.ComputeMoveDigest.
+func getMoveKey(submissionID string) machine.IDKey {
+	return machine.NewIDKey(idSubmission, swap.MovePrefix, submissionID)
+}
+
+// isRepeatedMove reports whether submission has the request of the finished move with its ID.
+func (m *Machine) isRepeatedMove(submission *wire.Submission) bool {
+	digest, isRequestedMove := submission.ComputeMoveDigest()
+	if !isRequestedMove {
+		return false
+	}
+	used, isUsed := m.history.GetID(getMoveKey(submission.ID))
+	return isUsed && used.Digest == digest
 }
 
 func (m *Machine) hasUsedID(submissionID string) bool {
@@ -51,6 +67,10 @@ func (m *Machine) storeUsedID(history machine.History, outcome *wire.Outcome, cu
 	record := machine.IDRecord{Digest: outcome.ComputeDigest(), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
 	m.putID(history, getIDKey(outcome.ID), record)
+	if digest, isRequestedMove := outcome.ComputeMoveDigest(); isRequestedMove {
+		record.Digest = digest
+		m.putID(history, getMoveKey(outcome.ID), record)
+	}
 }
 
 // checkRepetition reports a conflict unless submission repeats the first use of its ID.
@@ -112,17 +132,22 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 	if isRetained {
 		amount = first.Amount
 	}
-	switch conflict := checkRepetition(submission, amount, noWait, used.Digest); {
-	case conflict != nil:
+	conflict := checkRepetition(submission, amount, noWait, used.Digest)
+	switch {
+	case conflict != nil && !m.isRepeatedMove(submission):
 		return &pb.SubmissionResult{Error: conflict}
 	case isRetained:
 		return &pb.SubmissionResult{Duplicate: true, Cycle: m.renderer.BuildCycle(first)}
 	}
 	message := submission.BuildMessage()
+	hopCount := uint32(len(message.Legs))
+	if conflict != nil {
+		// The move's provider is no longer known.
+		message.Legs = nil
+	}
 	return &pb.SubmissionResult{Duplicate: true, Cycle: &pb.Cycle{
-		SubmissionId: message.SubmissionId, Amount: message.Amount, Legs: message.Legs,
-		HopCount: uint32(len(message.Legs)),
-		Status:   pb.CycleStatus(used.Verdict &^ verdictNoWait >> reasonBits),
-		Reason:   pb.RefusalReason(uint8(used.Verdict)),
+		SubmissionId: message.SubmissionId, Amount: message.Amount, Legs: message.Legs, HopCount: hopCount,
+		Status: pb.CycleStatus(used.Verdict &^ verdictNoWait >> reasonBits),
+		Reason: pb.RefusalReason(uint8(used.Verdict)),
 	}}
 }

@@ -3,6 +3,7 @@ package moves
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -172,27 +173,18 @@ func buildSwap(ring []*transfer, amount int64) *pb.CycleSubmission {
 	return submission
 }
 
-// ListProviders returns every provider that a valid request could name. The first is the one to use: it has the most available.
-func ListProviders(book Book, request *pb.MoveFundsRequest) []string {
-	names := []string{absentProvider}
-	for _, provider := range book[request.ToLedger].GetProviders() {
-		if provider.Participant != request.Participant {
-			names = append(names, provider.Participant)
-		}
-	}
-	best := newProviderPool(book, nil).findProvider(request.FromLedger, request.ToLedger, []*transfer{{participant: request.Participant}})
-	if best.GetAvailable() >= request.Amount {
-		index := slices.Index(names, best.Participant)
-		names[0], names[index] = names[index], names[0]
-	}
-	return names
-}
-
-// BuildRequestedMove returns the swap, without an ID, of a valid request.
-func BuildRequestedMove(request *pb.MoveFundsRequest, provider string) *pb.CycleSubmission {
+// PlanRequestedMove returns the swap, without an ID, of a valid request with the provider that has the most available.
+// operator is empty for a member's own request.
+func PlanRequestedMove(book Book, request *pb.MoveFundsRequest, operator string) *pb.CycleSubmission {
 	from, to := request.FromLedger, request.ToLedger
-	return buildSwap([]*transfer{
-		{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to},
-		{participant: provider, role: pb.MoveRole_MOVE_ROLE_PROVIDER, from: to, to: from},
-	}, request.Amount)
+	ring := []*transfer{{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to}}
+	name := absentProvider
+	if provider := newProviderPool(book, nil).findProvider(from, to, ring); provider.GetAvailable() >= request.Amount {
+		name = provider.Participant
+	}
+	submission := buildSwap(append(ring, &transfer{participant: name, role: pb.MoveRole_MOVE_ROLE_PROVIDER, from: to, to: from}), request.Amount)
+	for _, leg := range submission.Legs {
+		leg.GetPurpose().Operator = strings.ToValidUTF8(operator[:min(len(operator), swap.MaxPurposeOperatorBytes)], "")
+	}
+	return submission
 }

@@ -15,6 +15,8 @@ const (
 	purposeMarker = 0x01
 	// MaxTradeIDBytes keeps the ID of a trade's purpose within MaxIDBytes.
 	MaxTradeIDBytes = 64
+	// MaxPurposeOperatorBytes does the same for a move's.
+	MaxPurposeOperatorBytes = 120
 	// MovePrefix and TradePrefix start the submission IDs of the swaps that gateways submit.
 	MovePrefix, TradePrefix = "$move/", "$trade/"
 	// JobLeaseMS is the length of a pb.JobLease.
@@ -76,10 +78,11 @@ func ValidatePurpose(purpose *pb.LegPurpose) *pb.Error {
 	return nil
 }
 
-// DescribePurpose replaces the ObligationId of entry, if that stands for a purpose, with its reference and trade ID.
+// DescribePurpose replaces the ObligationId of entry, if that stands for a purpose, with its reference, trade ID and operator.
 func DescribePurpose(entry *pb.StatementEntry) {
 	if purpose := ParsePurposeID(entry.ObligationId); purpose != nil {
 		entry.ObligationId, entry.Reference, entry.TradeId = "", FormatPurpose(purpose), purpose.TradeId
+		entry.Operator = purpose.Operator
 	}
 }
 
@@ -110,7 +113,7 @@ func GetCycleAmount(terms *pb.SwapTerms, leg *pb.Leg) int64 {
 // InferCashLeg returns the leg on ledger between two cash legs, which are the same leg in a swap of two.
 func InferCashLeg(ledger uint32, previous, next *pb.Leg) *pb.Leg {
 	known, amount := previous.GetPurpose(), previous.Allocations[0].Amount
-	purpose := &pb.LegPurpose{PayerRole: known.PayeeRole, PayeeRole: next.GetPurpose().GetPayerRole()}
+	purpose := &pb.LegPurpose{PayerRole: known.PayeeRole, PayeeRole: next.GetPurpose().GetPayerRole(), Operator: strings.Clone(known.Operator)}
 	if known.TradeId != "" {
 		purpose.TradeId, purpose.FromSlice, purpose.ToSlice = strings.Clone(known.TradeId), known.FromSlice, known.ToSlice
 		purpose.CounterAmount, amount = amount, known.CounterAmount

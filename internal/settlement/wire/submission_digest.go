@@ -2,8 +2,12 @@ package wire
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // ComputeDigest is equal for every rotation of the legs. It need not resist
@@ -23,6 +27,21 @@ func (s *Submission) ComputeDigest() uint64 {
 		fields = append(binary.AppendUvarint(fields, uint64(len(leg.Allocations))), leg.Allocations...)
 	}
 	return xxhash.Sum64(fields)
+}
+
+// ComputeMoveDigest covers only the fields of a pb.MoveFundsRequest that the ID omits, and so not the provider that a
+// gateway has chosen. isRequestedMove is false for any other submission.
+func (s *Submission) ComputeMoveDigest() (digest uint64, isRequestedMove bool) {
+	if !strings.HasPrefix(s.ID, swap.MovePrefix) {
+		return 0, false
+	}
+	legs := s.GetLegs()
+	for index := range legs {
+		if id, _ := legs[index].Allocations.GetFirst(); swap.ParsePurposeID(id).GetPayerRole() == pb.MoveRole_MOVE_ROLE_REQUESTER {
+			return xxhash.Sum64(binary.AppendVarint([]byte{legs[index].Ledger, legs[(index+1)%len(legs)].Ledger}, s.Amount)), true
+		}
+	}
+	return 0, false
 }
 
 // ComputeMarkerDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.

@@ -68,6 +68,8 @@ const (
 	ActionKind_ACTION_KIND_CONFIRM                ActionKind = 40
 	// Posts or cancels a trade in the name of a party. The amount is that of the side on this ledger.
 	ActionKind_ACTION_KIND_TRADE ActionKind = 50
+	// Requests a participant's move, whatever its outcome. It has ledger 0, and its fields in the details.
+	ActionKind_ACTION_KIND_MOVE ActionKind = 51
 )
 
 // Enum value maps for ActionKind.
@@ -107,6 +109,7 @@ var (
 		31: "ACTION_KIND_BIND_VAULT",
 		40: "ACTION_KIND_CONFIRM",
 		50: "ACTION_KIND_TRADE",
+		51: "ACTION_KIND_MOVE",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":            0,
@@ -143,6 +146,7 @@ var (
 		"ACTION_KIND_BIND_VAULT":             31,
 		"ACTION_KIND_CONFIRM":                40,
 		"ACTION_KIND_TRADE":                  50,
+		"ACTION_KIND_MOVE":                   51,
 	}
 )
 
@@ -648,7 +652,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xa1\a\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xb7\a\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -685,7 +689,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1e\x12\x1a\n" +
 	"\x16ACTION_KIND_BIND_VAULT\x10\x1f\x12\x17\n" +
 	"\x13ACTION_KIND_CONFIRM\x10(\x12\x15\n" +
-	"\x11ACTION_KIND_TRADE\x102B\x9e\x01\n" +
+	"\x11ACTION_KIND_TRADE\x102\x12\x14\n" +
+	"\x10ACTION_KIND_MOVE\x103B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

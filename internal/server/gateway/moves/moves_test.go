@@ -141,15 +141,24 @@ func TestCloseMovesCashAlongChain(t *testing.T) {
 	f.RequireAudit(t)
 }
 
-func TestExpiredMoveRepeatsItsVerdict(t *testing.T) {
+func TestOperatorsMoveIsListedAndRepeatsItsVerdictAfterExpiry(t *testing.T) {
 	t.Parallel()
 	f := apitest.StartFixture(t, append([]string{"replica_count=1"}, apitest.ShortHistory...)...)
 	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 900))
-	// The move exhausts the provider, so its repetition would choose none.
 	addProvider(t, f, 100, 100, 1, 2)
 	request := &pb.MoveFundsRequest{Participant: "alice", FromLedger: 1, ToLedger: 2, Amount: 100, RequestId: "move"}
 	first, err := f.Operator.MoveFunds(t.Context(), request)
 	require.NoError(t, err)
+	listed, err := f.NewParticipantClient("alice").ListOperatorActions(t.Context(), &pb.ListOperatorActionsRequest{Kind: pb.ActionKind_ACTION_KIND_MOVE})
+	if len(listed.GetActions()) != 1 {
+		t.Fatalf("ListOperatorActions = {%v}, %v; expected the move", listed, err)
+	}
+	statement, err := f.Operator.GetStatement(t.Context(), &pb.GetStatementRequest{Participant: "alice", Ledger: 2})
+	if entries := statement.GetStatement().GetEntries(); len(entries) != 1 || entries[0].Operator != listed.Actions[0].Actor.Subject {
+		t.Fatalf("GetStatement = {%v}, %v; expected one entry with the operator", statement, err)
+	}
+	// The repetition finds no provider.
+	f.ApplyWrites(t, apitest.NewSettings(2, "bank", &pb.AccountSettings{ProviderLimit: new(int64(0))}))
 	clustertest.WaitUntil(t, func() error {
 		if _, err := f.Operator.GetCycle(t.Context(), &pb.GetCycleRequest{SubmissionId: first.SubmissionId}); client.GetError(err).GetCode() != apierror.NotFound {
 			return fmt.Errorf("GetCycle has error=%w, expected NOT_FOUND", err)

@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/actions"
 	"github.com/cervane/cervane/internal/server/gateway/cycles"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
@@ -25,9 +27,6 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxTriedProviders bounds the submissions for one repetition of an expired move.
-const maxTriedProviders = 100
-
 // Service implements MoveFunds and GetLiquidity of ClearingService.
 type Service struct {
 	// name is that of the gateway.
@@ -35,6 +34,7 @@ type Service struct {
 	groups  *groupclient.Cluster
 	cycles  *cycles.Service
 	members *members.Directory
+	actions *actions.Service
 	quotas  *quota.Table
 	logger  *slog.Logger
 
@@ -44,12 +44,12 @@ type Service struct {
 
 // NewService returns a service that makes no automatic move until MoveFundsPeriodically or MoveFundsForClose is called.
 func NewService(
-	name string, groups *groupclient.Cluster, cycleService *cycles.Service, directory *members.Directory, quotas *quota.Table,
-	logger *slog.Logger, registerer prometheus.Registerer,
+	name string, groups *groupclient.Cluster, cycleService *cycles.Service, directory *members.Directory,
+	actionService *actions.Service, quotas *quota.Table, logger *slog.Logger, registerer prometheus.Registerer,
 ) *Service {
 	factory := promauto.With(registerer)
 	return &Service{
-		name: name, groups: groups, cycles: cycleService, members: directory, quotas: quotas, logger: logger,
+		name: name, groups: groups, cycles: cycleService, members: directory, actions: actionService, quotas: quotas, logger: logger,
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "moves_total", Help: "Swaps that move cash, by cause (request, automatic or close) and outcome.",
 		}, []string{"cause", "status"}),
@@ -79,7 +79,7 @@ func (s *Service) MoveFunds(ctx context.Context, request *pb.MoveFundsRequest) (
 		}
 	}
 	if !matchesRequest(cycle, request) {
-		return nil, pb.NewError(apierror.IDConflict, "participant=%q has used request_id=%q for another move", request.Participant, request.RequestId)
+		return nil, newReuseError(request)
 	}
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_PENDING {
 		return nil, pb.NewError(apierror.Unavailable, "the move with request_id=%q is in flight as submission_id=%q", request.RequestId, id)
@@ -126,28 +126,36 @@ func (s *Service) startRequestedMove(ctx context.Context, submissionID string, r
 	if err := s.quotas.ChargeRequestID(quota.GetUsage(ctx)); err != nil {
 		return nil, err
 	}
-	providers := moves.ListProviders(book, request)
-	cycle, err := s.submitRequestedMove(ctx, submissionID, request, providers[0])
+	s.recordOperatorAction(ctx, submissionID, request)
+	cycle, err := s.submitRequestedMove(ctx, submissionID, moves.PlanRequestedMove(book, request, access.GetOperatorName(access.GetCaller(ctx))))
 	if s.countOutcome("request", cycle); err.GetCode() != apierror.IDConflict {
 		return cycle, err
 	}
-	if cycle, err = s.cycles.FindCycle(ctx, submissionID); err.GetCode() != apierror.NotFound {
-		return cycle, err
+	// A concurrent repetition may have chosen another provider.
+	if cycle, err = s.cycles.FindCycle(ctx, submissionID); err.GetCode() == apierror.NotFound {
+		return nil, newReuseError(request)
 	}
-	// The move's history has expired. The shard still repeats its verdict for a submission with the same provider.
-	for _, provider := range providers[1:min(len(providers), maxTriedProviders)] {
-		if cycle, err = s.submitRequestedMove(ctx, submissionID, request, provider); err.GetCode() != apierror.IDConflict {
-			return cycle, err
-		}
-	}
-	return nil, pb.NewError(apierror.IDConflict,
-		"participant=%q has used request_id=%q for an expired move, with other fields or a former provider", request.Participant, request.RequestId)
+	return cycle, err
 }
 
-func (s *Service) submitRequestedMove(
-	ctx context.Context, submissionID string, request *pb.MoveFundsRequest, provider string,
-) (*pb.Cycle, *pb.Error) {
-	submission := moves.BuildRequestedMove(request, provider)
+func newReuseError(request *pb.MoveFundsRequest) *pb.Error {
+	return pb.NewError(apierror.IDConflict, "participant=%q has used request_id=%q for another move", request.Participant, request.RequestId)
+}
+
+// recordOperatorAction precedes the submission, so that a gateway's crash leaves no move unlisted while the registry is up.
+func (s *Service) recordOperatorAction(ctx context.Context, submissionID string, request *pb.MoveFundsRequest) {
+	action := access.NewActionTemplate(ctx)
+	if action == nil {
+		return
+	}
+	action.Kind, action.Participant = pb.ActionKind_ACTION_KIND_MOVE, request.Participant
+	action.Details = fmt.Sprintf("amount=%d from_ledger=%d to_ledger=%d submission_id=%s", request.Amount, request.FromLedger, request.ToLedger, submissionID)
+	if batch := (&pb.ActionBatch{BatchId: xxhash.Sum64String(submissionID), Actions: []*pb.OperatorAction{action}}); s.actions.SendActions(ctx, batch) != nil {
+		s.actions.AddBatch(batch)
+	}
+}
+
+func (s *Service) submitRequestedMove(ctx context.Context, submissionID string, submission *pb.CycleSubmission) (*pb.Cycle, *pb.Error) {
 	submission.SubmissionId = submissionID
 	results := make(chan *pb.SubmitResult, 1)
 	s.cycles.SubmitCashSwaps(access.DescribeOperator(ctx), []*pb.CycleSubmission{submission}, func(result *pb.SubmitResult) { results <- result })
