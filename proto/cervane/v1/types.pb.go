@@ -1795,6 +1795,8 @@ type LegPurpose struct {
 	// The amount of the swap's other leg. Each ledger's SwapTerms.amount is that of its own leg, and Cycle.amount is that
 	// of the leg on the lower-numbered ledger.
 	CounterAmount int64 `protobuf:"varint,6,opt,name=counter_amount,json=counterAmount,proto3" json:"counter_amount,omitempty"`
+	// The first 120 bytes of the name of the operator that has requested a member's move.
+	Operator      string `protobuf:"bytes,7,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1871,13 @@ func (x *LegPurpose) GetCounterAmount() int64 {
 		return x.CounterAmount
 	}
 	return 0
+}
+
+func (x *LegPurpose) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
 }
 
 // Leg is one hop of a cycle. Leg i pays the payer of leg i+1.
@@ -2683,7 +2692,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"Allocation\x12#\n" +
 	"\robligation_id\x18\x01 \x01(\tR\fobligationId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x120\n" +
-	"\apurpose\x18\x03 \x01(\v2\x16.cervane.v1.LegPurposeR\apurpose\"\xf2\x01\n" +
+	"\apurpose\x18\x03 \x01(\v2\x16.cervane.v1.LegPurposeR\apurpose\"\x8e\x02\n" +
 	"\n" +
 	"LegPurpose\x123\n" +
 	"\n" +
@@ -2694,7 +2703,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"from_slice\x18\x04 \x01(\rR\tfromSlice\x12\x19\n" +
 	"\bto_slice\x18\x05 \x01(\rR\atoSlice\x12%\n" +
-	"\x0ecounter_amount\x18\x06 \x01(\x03R\rcounterAmount\"\x9c\x01\n" +
+	"\x0ecounter_amount\x18\x06 \x01(\x03R\rcounterAmount\x12\x1a\n" +
+	"\boperator\x18\a \x01(\tR\boperator\"\x9c\x01\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +

@@ -15,7 +15,7 @@ import {
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'confirm', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
   'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire', 'confirm_withdrawal',
-  'void_withdrawal', 'request_approval', 'approve', 'reject', 'set_approval_threshold', 'bind_vault', 'trade'];
+  'void_withdrawal', 'request_approval', 'approve', 'reject', 'set_approval_threshold', 'bind_vault', 'trade', 'move'];
 
 /** For a change of an obligation, action.amount is the total that remains. @param {OperatorAction} action */
 function getChangedAmount({kind, amount, obligation}) {
