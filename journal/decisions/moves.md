@@ -22,6 +22,9 @@ A few cents can turn a large cycle of debts across ledgers indefinitely: one run
 
 **During the day** the same plan runs once a second for the accounts with `always`, and less often while reading the debts takes over 100 ms.
 
+**A repeated request** may choose another provider. So the shard keeps a second used ID with a digest of the request's fields alone, which repeats the verdict after the history has expired.
+Omitting the provider from the submission's own digest would have changed markers and outcomes without a shard.
+
 ## Measurements
 
 The day above has 40,000 members on 14 ledgers. Each deposits its net debit, divided among its ledgers, and one provider has equal cash on every ledger.

@@ -37,3 +37,15 @@ None of the rejected ones was built.
 ## Cost
 
 The ledger of the second side does not know the trade. So the gateway asks the other ledgers before a retirement, a trade that is posted for a retired second ledger can only be cancelled, and automatic moves do not fund trades.
+
+## Measurements
+
+`chaos --seed 11 --rate 100 --trades 1000 --duration 100s --set ledger_count=4` posted 100,000 trades, with cancellations, moves and four closes. 94,495 settled and 5,505 were cancelled,
+321 of them after some slices. Every balance equalled both sides of the settled slices, and the audit passed.
+
+`bench trades --duration 20s` adds 2,000 trades/s to the required peak, and times each from its posts. The floor is three commit delays of 250 ms: the post, the lock and the claim.
+
+| Machine | Ledgers | p50/p99 |
+|---|---|---|
+| 4 shared cores | 4 | 624/864 ms |
+| 4 shared cores, saturated | 14 | 1,477/2,572 ms |
