@@ -58,7 +58,11 @@ func TestAuditContinuesFromItsCheckpoint(t *testing.T) {
 			t.Errorf("the audit returned %v, expected a failure with %q: %s", err, expected, output)
 		}
 	}
-	requireRefusal(startAuditedCluster(t), "cannot be continued")
+	// The refusal of the streams races with the end of an audit that has nothing to read.
+	otherCluster := startAuditedCluster(t)
+	for range 10 {
+		requireRefusal(otherCluster, "cannot be continued")
+	}
 	files, err := filepath.Glob(filepath.Join(directory, "current", "files", "*"))
 	require.NoError(t, err)
 	for _, path := range files {

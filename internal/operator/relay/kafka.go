@@ -30,7 +30,8 @@ type kafkaSink struct{ client *kgo.Client }
 func NewKafkaSink(config KafkaConfig) (Sink, error) {
 	options := []kgo.Opt{
 		kgo.SeedBrokers(config.Brokers...), kgo.DefaultProduceTopic(config.Topic), kgo.RecordDeliveryTimeout(kafkaTimeout),
-		kgo.ProducerLinger(0),
+		// Without the second, the timeout does not end a request that a stopped broker has received.
+		kgo.ProducerLinger(0), kgo.AllowIdempotentProduceCancellation(),
 	}
 	if config.UsesTLS {
 		options = append(options, kgo.DialTLS())

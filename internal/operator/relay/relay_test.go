@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -185,5 +186,33 @@ func TestCursorFileOfAnotherMemberOrFormatIsRefused(t *testing.T) {
 		if kept, _ := os.ReadFile(path); err == nil || string(kept) != content {
 			t.Errorf("content=%q has error=%v and is now %q, expected a refusal that keeps it", content, err, kept)
 		}
+	}
+}
+
+func TestKafkaAttemptEndsWhenTheBrokerStopsDuringARequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the delivery timeout")
+	}
+	t.Parallel()
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "events"))
+	require.NoError(t, err)
+	brokers.ControlKey(int16(kmsg.Produce), func(kmsg.Request) (kmsg.Response, error, bool) {
+		go brokers.Close()
+		return nil, nil, true
+	})
+	sink, err := relay.NewKafkaSink(relay.KafkaConfig{Brokers: brokers.ListenAddrs(), Topic: "events"})
+	require.NoError(t, err)
+	results := make(chan error, 1)
+	go func() {
+		_, err := sink.DeliverEvents(t.Context(), []*pb.FlatEvent{{Id: "1"}})
+		results <- err
+	}()
+	select {
+	case err := <-results:
+		if err == nil {
+			t.Error("DeliverEvents has succeeded, expected an error")
+		}
+	case <-time.After(2 * time.Minute):
+		t.Error("DeliverEvents has not returned, expected an error after its timeout")
 	}
 }

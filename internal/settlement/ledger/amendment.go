@@ -39,6 +39,9 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	switch {
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && (command.Operator == "" || amount > target.GetAmount()):
 		return l.rejectSuspended(command.Debtor)
+	case command.LacksFundsPermission && target.IsUrgent():
+		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"id=%q is urgent, so the ledger pays it at once, and its amendment needs the permission funds", command.Id)
 	case (amount < target.GetAmount() || l.isPostponement(found, command.ValueDate)) &&
 		l.isDisputed(target, command.Operator):
 		return rejectDisputed(command.Debtor, command.Id)

@@ -47,6 +47,8 @@ func computeRequestDigest(command *pb.LedgerCommand) uint64 {
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Amend:
 		operator = &kind.Amend.Operator
+		defer func(isLacking bool) { kind.Amend.LacksFundsPermission = isLacking }(kind.Amend.LacksFundsPermission)
+		kind.Amend.LacksFundsPermission = false
 	case *pb.LedgerCommand_CancelObligation:
 		operator = &kind.CancelObligation.Operator
 	case *pb.LedgerCommand_PayObligation:

@@ -1202,9 +1202,11 @@ type AmendCommand struct {
 	// The name of the operator who acts for the debtor, or empty. It is not compared when request_id is reused.
 	Operator string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
 	// The new value date in days from 1970-01-01, or 0 to keep it.
-	ValueDate     uint32 `protobuf:"varint,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValueDate uint32 `protobuf:"varint,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	// The caller may not pay, and so may not amend an urgent debt. It is not compared when request_id is reused.
+	LacksFundsPermission bool `protobuf:"varint,12,opt,name=lacks_funds_permission,json=lacksFundsPermission,proto3" json:"lacks_funds_permission,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AmendCommand) Reset() {
@@ -1277,6 +1279,13 @@ func (x *AmendCommand) GetValueDate() uint32 {
 		return x.ValueDate
 	}
 	return 0
+}
+
+func (x *AmendCommand) GetLacksFundsPermission() bool {
+	if x != nil {
+		return x.LacksFundsPermission
+	}
+	return false
 }
 
 type CancelObligationCommand struct {
@@ -6497,7 +6506,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tR\x0ecounterpartyId\x12\x16\n" +
 	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
-	"deadlineMs\"\xa8\x01\n" +
+	"deadlineMs\"\xde\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -6506,7 +6515,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1d\n" +
 	"\n" +
-	"value_date\x18\v \x01(\rR\tvalueDate\"|\n" +
+	"value_date\x18\v \x01(\rR\tvalueDate\x124\n" +
+	"\x16lacks_funds_permission\x18\f \x01(\bR\x14lacksFundsPermission\"|\n" +
 	"\x17CancelObligationCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +

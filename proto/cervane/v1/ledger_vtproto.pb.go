@@ -1337,6 +1337,16 @@ func (m *AmendCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksFundsPermission {
+		i--
+		if m.LacksFundsPermission {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ValueDate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueDate))
 		i--
@@ -6931,6 +6941,9 @@ func (m *AmendCommand) SizeVT() (n int) {
 	if m.ValueDate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueDate))
 	}
+	if m.LacksFundsPermission {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12086,6 +12099,26 @@ func (m *AmendCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksFundsPermission", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksFundsPermission = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,7 +175,10 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *st
 		f.auditor.ObserveSkippedHistory(ledger, startCursor)
 	}
 	position.startCursor = startCursor
-	position.cursor.Store(startCursor)
+	// Only a batch shows that an earlier audit's cursor belongs to this history. It could otherwise pass as the stream's end.
+	if f.options.Cursors.ClusterID == "" {
+		position.cursor.Store(startCursor)
+	}
 	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor, ClusterId: f.options.Cursors.ClusterID}
 	batches := make(chan encodedBatch, maxQueuedBatches)
 	stages, ctx := errgroup.WithContext(ctx)

@@ -71,6 +71,13 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 	if err := s.groups.CheckWritable(routed.ledger); err != nil {
 		return routed, err
 	}
+	if amendment := routed.command.GetAmend(); amendment != nil && client.AuthorizeMethod("PayObligation") != nil {
+		versionError := s.groups.Ledgers[routed.ledger-1].CheckVersion(machine.VersionObligationExtensions)
+		if versionError.GetRetryable() {
+			return routed, versionError
+		}
+		amendment.LacksFundsPermission = versionError == nil
+	}
 	if routed.minVersion != 0 {
 		if err := s.groups.Ledgers[routed.ledger-1].CheckVersion(routed.minVersion); err != nil {
 			return routed, err
