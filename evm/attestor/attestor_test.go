@@ -81,7 +81,7 @@ func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {
 	}
 }
 
-// A payout that the ledger has not ordered is also what a ledger sees after a restore.
+// A payout that the ledger has not ordered is also what a ledger sees that was restored to before its binding.
 func TestUnorderedPayoutFailsTheAuditAndStopsPayoutsUntilItIsRepeated(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, "replica_count=1", "finder_count=0"), t.Context()
@@ -109,11 +109,15 @@ func TestUnorderedPayoutFailsTheAuditAndStopsPayoutsUntilItIsRepeated(t *testing
 		}
 		return f.checkBalance("alice", 100)
 	})
-	require.NoError(t, f.requestWithdrawal("alice", "new", other, 70))
-	_, err := f.NewClientWithoutRetries(t).ListPayouts(ctx, &pb.ListPayoutsRequest{Ledger: 1})
+	_, err := f.NewClientWithoutRetries(t).RequestWithdrawal(ctx,
+		&pb.WithdrawalRequest{Ledger: 1, Participant: "alice", Amount: 100, RequestId: "all", Beneficiary: other})
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
+	_, err = f.NewClientWithoutRetries(t).ListPayouts(ctx, &pb.ListPayoutsRequest{Ledger: 1})
 	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED, recipient)
 
 	require.NoError(t, f.requestWithdrawal("alice", "lost", recipient, 30))
+	require.NoError(t, apitest.GetError(f.Operator.PauseLedger(ctx, &pb.PauseLedgerRequest{Ledger: 1, RequestId: "resume"})))
+	require.NoError(t, f.requestWithdrawal("alice", "new", other, 70))
 	f.mineUntil(f.checkDrained)
 	if first, second, violations := f.chain.ReadBalance(recipient), f.chain.ReadBalance(other), f.listViolations(); first != 30 ||
 		second != 70 || len(violations) > 0 {

@@ -106,6 +106,11 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 		l.applyChainEvent(event, !mayBeForgotten && slices.Contains(command.UnknownNames, event.Participant))
 	}
 	l.confirmPaidWithdrawals()
+	// A copy from before the binding learns of its loss only here.
+	if len(l.backing.Overpayments) > 0 && !l.paymentsSuspended {
+		l.suspendPayments()
+		l.emitPaused()
+	}
 	return accepted
 }
 
