@@ -68,6 +68,9 @@ func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligatio
 	if err := r.checkSubtotals(path, obligations); err != nil {
 		return nil, err
 	}
+	if err := r.checkRoundedIDs(path, obligations); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(obligations, func(a, b Obligation) int {
 		return cmp.Or(cmp.Compare(a.AtMS, b.AtMS), cmp.Compare(a.Row, b.Row))
 	})

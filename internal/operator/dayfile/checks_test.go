@@ -174,7 +174,7 @@ func TestEveryCheckNamesTheOptionThatDisablesIt(t *testing.T) {
 		CheckTitleRows:    {"1,a,b,1,5\n" + commaHeader + "\n"},
 		CheckTotals:       {commaHeader + "\nTOTAL 4711,a,b,1,5\n", commaHeader + "\nSum,a,b,1,5\n", commaHeader + "\n1,a,b,1,2\n2,a,b,1,3\nrent,a,b,1,5\n"},
 		CheckCreditNotes:  {noteHeader + "1,a,b,1,5,Credit note\n"},
-		CheckIDFormat:     {commaHeader + "\n1.001,a,b,1,5\n"},
+		CheckIDFormat:     {commaHeader + "\n1.001,a,b,1,5\n", commaHeader + "\n1234567890123450000,a,b,1,5\n"},
 		CheckAmountHeader: {"id,debtor,creditor,ledger,Total all items\n1,a,b,1,5\n"},
 		CheckSerialDate:   {commaHeader + ",due_date\n1,a,b,1,5,44994\n"},
 		CheckPageFooter:   {"participant\nPage 1\n"},
@@ -229,4 +229,11 @@ func TestSubtotalWithAnUnknownLabelIsRefused(t *testing.T) {
 	_, err := mixedFormat.NewReader(newExportOptions()).LoadObligations(
 		writeFile(t, "id,creditor,currency,amount\nC-1,b,USD,-30\nI-1,b,USD,100\nSaldo,b,USD,70\n"))
 	requireErrorContaining(t, err, doubtful)
+}
+
+func TestLongIDsAreAcceptedIfOneIsNotRounded(t *testing.T) {
+	content := commaHeader + "\n1234567890123450000,a,b,1,5\n1234567890123450001,a,b,1,7\n"
+	if _, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content)); err != nil {
+		t.Errorf("error=%v, expected none", err)
+	}
 }
