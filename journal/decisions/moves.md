@@ -31,6 +31,7 @@ The day above has 40,000 members on 14 ledgers. Each deposits its net debit, div
 
 On a cluster with one replica a group, on 4 shared cores, all cash was 1.099 times the bound. The close left 37 debts unpaid, under 0.0005% of the posted value, against 13.7% before.
 Its moves took 50 rounds, 129,417 swaps and 66 s. No ledger used more than 53% of the provider's cash in the end.
+With seed 58 instead of 7, 33 debts or 0.00008% stayed unpaid, after 25 rounds, 132,089 swaps and 30 s.
 
 The planner alone, with the close's payments and no cycles, gave these shares of unpaid value:
 

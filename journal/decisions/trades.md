@@ -23,6 +23,7 @@ were unfunded, not due or refused, oldest first.
 
 **After a loss** a completed leg marks its trade as matched and its slices as paid. If the trade itself is lost, a used ID keeps the slices, and a repeated post starts after them.
 Posts and cancellations wait for the completion, which a cancellation would otherwise contradict.
+The slices of a leg that cannot be completed stay pending, because the other ledger has paid them and a new swap would pay them again.
 
 ## Options
 

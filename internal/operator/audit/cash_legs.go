@@ -66,6 +66,8 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: event.PendingSliceCount > 0,
 	}
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
+	// After a loss, slices are also pending for a leg that is missing.
+	previous.isInFlight = previous.isInFlight || next.isInFlight
 	var defect string
 	switch {
 	case !isOpen && event.State < pb.TradeSettled && l.writes.observeOpening(key, l.timeMS):

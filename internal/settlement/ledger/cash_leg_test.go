@@ -267,6 +267,35 @@ func TestLostTradeLegIsNotPaidAgain(t *testing.T) {
 	}
 }
 
+func TestMissingTradeLegHoldsItsSlices(t *testing.T) {
+	t.Parallel()
+	for keptPostCount := range 3 {
+		f := newFundedFixture(t)
+		posts := []*pb.LedgerCommand{buildTradePost("alice"), buildTradePost("bob")}
+		for _, post := range posts[:keptPostCount] {
+			f.requireAccepted(post)
+		}
+		f.acceptLoss(firstTimeoutMS)
+		// The second leg exceeds alice's funds, and the completion of the first must not release its slice.
+		f.expectCompletion(buildLostLegs(buildSlices("second", 1, 2, 1_000_000, 10)), pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE, false)
+		f.expectCompletion(buildLostLegs(buildSlices("first", 0, 1, 33, 10)), unrefused, false)
+		f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+		f.requireStableSnapshot()
+		for _, post := range posts {
+			f.requireAccepted(post)
+		}
+		f.expectTrade(pb.TradeMatched, 1)
+		again := buildSlices("again", 1, 2, 33, 10)
+		again.Terms.FirstTimeoutMs, again.Terms.LeaseUntilMs = again.Terms.FirstTimeoutMs+firstTimeoutMS, again.Terms.LeaseUntilMs+firstTimeoutMS
+		if status := f.requireAccepted(again).Legs[0]; status.State != pb.LegQueued && status.Reason != pb.RefusalReason_REFUSAL_REASON_CONTENTION {
+			t.Fatalf("a new swap of the held slice has status={%v}, expected contention", status)
+		}
+		f.expectCompletion(buildLostLegs(buildSlices("second", 1, 2, 33, 10)), unrefused, false)
+		f.expectTrade(pb.TradeMatched, 2)
+		f.expectFunds("bob", 66, 0, 0)
+	}
+}
+
 func TestLostMoveLegNeedsNoConsent(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

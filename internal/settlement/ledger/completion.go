@@ -121,6 +121,7 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 	if swap.HasLegInState(record, pb.LegClaimed) || record == nil && l.isClaimedInJournal(terms.SubmissionID) {
 		return &pb.LedgerResult{Duplicate: true}
 	}
+	l.holdLostSlices(lost)
 	state, err := l.reopenSwap(record, &wire.Command{Terms: terms, Digest: lost.Digest})
 	if err != nil {
 		return &pb.LedgerResult{Error: err}

@@ -55,26 +55,53 @@ func (l *Ledger) checkTradeLeg(state *swaps.Swap, target *swaps.Leg, purpose *pb
 func (l *Ledger) applyTradeLeg(source *swaps.Leg, purpose *pb.LegPurpose) {
 	key, isClaimed := l.getLegTradeKey(source, purpose), source.GetState() == pb.LegClaimed
 	existing := l.cashLegs.trades.FindTrade(key)
+	used, _ := l.history.GetID(getTradeIDKey(key))
 	if existing == nil {
 		// A repeated post then starts after these slices.
-		if used, _ := l.history.GetID(getTradeIDKey(key)); isClaimed && used.Verdict == 0 {
-			l.history.PutID(getTradeIDKey(key), machine.IDRecord{Detail: max(used.Detail, purpose.ToSlice)})
+		if isClaimed && used.Verdict == 0 {
+			used.Detail = max(used.Detail, purpose.ToSlice)
+			l.history.PutID(getTradeIDKey(key), used)
 		}
 		return
 	}
 	trade := proto.CloneOf(existing)
 	trade.First.IsPosted, trade.Second.IsPosted, trade.PendingSliceCount = true, true, 0
 	if source.IsGranted() {
-		trade.PendingSliceCount = purpose.ToSlice - purpose.FromSlice
-		l.cashLegs.trades.StoreTrade(trade)
-		return
-	}
-	if isClaimed {
+		holdSlices(trade, purpose.ToSlice)
+	} else if isClaimed {
 		trade.SettledSliceCount = min(max(trade.SettledSliceCount, purpose.ToSlice), trade.SliceCount)
 	}
-	if isClaimed || trade.IsCancelling() {
+	holdSlices(trade, uint32(used.Digest))
+	if isClaimed || trade.IsCancelling() && !source.IsGranted() {
 		l.updateTrade(trade)
 	} else {
+		l.cashLegs.trades.StoreTrade(trade)
+	}
+}
+
+// holdSlices makes the unsettled slices up to toSlice pending, so that no new swap pays them.
+func holdSlices(trade *pb.Trade, toSlice uint32) {
+	if toSlice = min(toSlice, trade.SliceCount); toSlice > trade.SettledSliceCount {
+		trade.PendingSliceCount = max(trade.PendingSliceCount, toSlice-trade.SettledSliceCount)
+	}
+}
+
+// holdLostSlices takes valid legs, which the other ledger has paid. If they are a trade's, their slices stay pending until
+// the leg on this ledger is completed, also if that fails now or the trade must first be posted again.
+func (l *Ledger) holdLostSlices(lost *pb.LostLegs) {
+	leg := lost.Legs[slices.Index(lost.Terms.Ledgers, l.config.ID)]
+	purpose := leg.GetPurpose()
+	if purpose.GetTradeId() == "" || slices.Min(lost.Terms.Ledgers) != l.config.ID {
+		return
+	}
+	key := trades.NewKey(leg.Payer, leg.Payee, purpose.TradeId)
+	if used, _ := l.history.GetID(getTradeIDKey(key)); used.Verdict == 0 {
+		used.Digest = max(used.Digest, uint64(purpose.ToSlice))
+		l.history.PutID(getTradeIDKey(key), used)
+	}
+	if existing := l.cashLegs.trades.FindTrade(key); existing != nil {
+		trade := proto.CloneOf(existing)
+		holdSlices(trade, purpose.ToSlice)
 		l.cashLegs.trades.StoreTrade(trade)
 	}
 }

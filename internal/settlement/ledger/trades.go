@@ -22,7 +22,8 @@ const (
 	// keyTrade, both parties in order, ID: a closed pb.Trade.
 	keyTrade = 'T'
 	// idTrade is a kind of used ID: a closed trade, with the digest of its terms, its state as the verdict and its
-	// settled slices as the detail. Without a verdict, the ledger has lost the trade, and completed legs of those slices.
+	// settled slices as the detail. Without a verdict it follows a loss: the detail has the slices of completed legs of a lost
+	// trade, and the digest the last slice that the other ledger has paid.
 	idTrade = 'T'
 	// idRejectedTrade is a kind of used ID: a post with one party's terms, whose verdict is a pb.ErrorCode.
 	idRejectedTrade = 'J'
@@ -97,7 +98,7 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 	if existing != nil {
 		trade = proto.CloneOf(existing)
 	} else {
-		l.startTrade(trade, used.Detail)
+		l.startTrade(trade, used)
 	}
 	ownSide, _ := trade.GetSides(request.Party)
 	ownSide.IsPosted = true
@@ -144,14 +145,15 @@ func (l *Ledger) admitTrade(request *pb.PostTradeRequest, digest uint64, gateway
 	return rejection
 }
 
-// startTrade completes a result of swap.BuildTrade. completedSliceCount is 0 unless the ledger had lost the trade.
-func (l *Ledger) startTrade(trade *pb.Trade, completedSliceCount uint32) {
+// startTrade completes a result of swap.BuildTrade. used is empty unless the ledger had lost the trade.
+func (l *Ledger) startTrade(trade *pb.Trade, used machine.IDRecord) {
 	l.cashLegs.lastTradeSequence++
 	trade.Sequence, trade.PostedAtMs = l.cashLegs.lastTradeSequence, l.timeMS
 	if valueDate, _ := swap.ParseDate("value_date", trade.ValueDate); valueDate != 0 {
 		trade.DueAtMs = l.getDueTimeMS(valueDate)
 	}
-	trade.SettledSliceCount = min(completedSliceCount, trade.SliceCount)
+	trade.SettledSliceCount = min(used.Detail, trade.SliceCount)
+	holdSlices(trade, uint32(used.Digest))
 }
 
 // updateTrade derives the state and the paid amounts of a new or cloned trade, and stores and emits it.
