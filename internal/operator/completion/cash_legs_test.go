@@ -15,6 +15,7 @@ func TestLostLegsOfMovesAndTradesAreCompleted(t *testing.T) {
 	t.Parallel()
 	// Ledger 1 keeps the trade, and ledger 2 does not know it.
 	t.Run("first ledger", func(t *testing.T) { checkLostCashLegs(t, 1, "ledger-1") })
+	t.Run("first ledger and shard", func(t *testing.T) { checkLostCashLegs(t, 1, "ledger-1", "coordinator-1") })
 	t.Run("second ledger and shard", func(t *testing.T) { checkLostCashLegs(t, 2, "ledger-2", "coordinator-1") })
 }
 
