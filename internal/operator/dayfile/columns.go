@@ -254,12 +254,13 @@ func (t *table) resolveUnusedColumns() error {
 	return unresolved
 }
 
-// mayHoldValueDates decides only which flag an error proposes. It takes no plain number for a date.
+// mayHoldValueDates decides only which flag an error proposes. It takes a plain number for a date only under "due".
 func (t *table) mayHoldValueDates(cellIndex int, sample string) bool {
 	hasName := func(name string) bool { return t.hasName(cellIndex, name) }
 	isLater := func(reading dateReading) bool { return reading.text > t.today }
+	mayBeDate := !serialDate.MatchString(sample) || strings.Contains(strings.ToLower(t.getHeaderName(cellIndex)), "due")
 	return slices.ContainsFunc(listStandardNames("value_date"), hasName) ||
-		!serialDate.MatchString(sample) && slices.ContainsFunc(t.parseDate(sample).readings, isLater)
+		mayBeDate && slices.ContainsFunc(t.parseDate(sample).readings, isLater)
 }
 
 // MissingColumnsError reports a file without a header row.

@@ -129,6 +129,7 @@ func TestUnknownColumnOfDueDatesIsMarked(t *testing.T) {
 	for columns, expected := range map[[2]string]bool{
 		{"Due", "2999-01-31"}:                  true,
 		{"value_date,due_date", ",2020-01-31"}: true,
+		{"Payment due", "55000"}:               true,
 		{"Booked", "2020-01-31"}:               false,
 		{"Account", "47110"}:                   false,
 	} {
