@@ -76,7 +76,7 @@
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
-- [Under overload the gateway refuses first](overload.md) (known issue)
+- [Under overload the gateway refuses first](overload.md)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
 - [Permissions and a second operator](permissions-and-approvals.md)

@@ -1,5 +1,7 @@
 # What limits `tiered` next
 
+[main-job-on-one-machine.md](main-job-on-one-machine.md) has since replaced this ranking.
+
 The machines and the method are those of [disk-bandwidth.md](../decisions/disk-bandwidth.md). Each figure is from one run, with two shards. The three machines
 differed in speed, and their hosts withheld up to 4 cores. `cervane bench` prints the same stages. To see the limits behind the disk, give it `--data-directory` on a tmpfs.
 
