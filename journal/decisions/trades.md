@@ -50,3 +50,6 @@ The ledger of the second side does not know the trade. So the gateway asks the o
 |---|---|---|
 | 4 shared cores | 4 | 624/864 ms |
 | 4 shared cores, saturated | 14 | 1,477/2,572 ms |
+| 32 idle cores, six audited runs on b9c4cb87 and ca64ac54 | 14 | 550-553/786-793 ms |
+
+In those six runs the cycles had a p99 of 908 to 918 ms. The longest took 8.5 to 17.1 s, but at most 2.9 s once it was fundable.
