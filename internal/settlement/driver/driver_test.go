@@ -229,6 +229,28 @@ func TestAbortAfterFirstTimeoutKeepsTheDerivedOutcome(t *testing.T) {
 	}
 }
 
+func TestRefundKeepsTheCycleIDOfASupersededAttemptThatWasLocked(t *testing.T) {
+	cluster, hops := sim.NewCluster(t, "reservation=optimistic"), sim.NewTriangle()
+	cluster.WithdrawMandate(hops[1])
+	cluster.Intercept = func(message *sim.Message) {
+		message.IsLost = message.Caller == machine.RoleCoordinator && cluster.Shard.GetRecord("cycle").GetTerms().GetAttempt() > 0
+	}
+	cluster.StartCycle("cycle", 100, hops...)
+	cluster.RunUntil("the first attempt", time.Second, func() bool { return cluster.Shard.GetRecord("cycle") != nil })
+	lock := &pb.LockCommand{Hashlock: cluster.Shard.GetRecord("cycle").Terms.Hashlock, LegIndex: 1, Payer: "bob"}
+	cluster.RunUntil("the second attempt", 2*time.Second, func() bool { return cluster.Shard.GetRecord("cycle").Terms.Attempt > 0 })
+	cluster.Shard.Kill()
+	cluster.Intercept = nil
+	cluster.GetLedger(2).Execute(machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}})
+	cluster.RunFor(100 * time.Second)
+	derived := cluster.DeriveCycle("cycle")
+	cluster.Shard.Restart()
+	if logged := cluster.RequireOutcome("cycle", 3*time.Second, refunded); derived.Status != refunded || logged.CycleId != derived.CycleId {
+		t.Errorf("the shard reports {%v}, expected the cycle_id and status of the derived {%v}", logged, derived)
+	}
+	requireIdle(t, cluster)
+}
+
 func TestRevealUsesOtherLedgersOnlyWithTheGuard(t *testing.T) {
 	for guard, expectedClaimCount := range map[bool]int{true: 2, false: 0} {
 		cluster := sim.NewCluster(t, fmt.Sprint("refund_guard=", guard))

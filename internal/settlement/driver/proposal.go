@@ -35,6 +35,8 @@ type proposal struct {
 	retryMS      int64
 	// isWithdrawal qualifies proposalOutcome.
 	isWithdrawal bool
+	// reportedHashlock is nil unless the outcome is that of a superseded attempt.
+	reportedHashlock []byte
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -61,7 +63,9 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.Phase == coordinator.PhaseRevealed:
 		update.Settled = append(update.Settled, sequence)
 	default:
-		outcome := &pb.OutcomeDecision{Sequence: sequence, Status: decision.status, Reason: decision.reason}
+		outcome := &pb.OutcomeDecision{
+			Sequence: sequence, Status: decision.status, Reason: decision.reason, ReportedHashlock: decision.reportedHashlock,
+		}
 		if decision.isWithdrawal {
 			outcome.RivalDigest = wire.LostCycleDigest
 		}

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"maps"
 	"math/bits"
 
@@ -191,7 +192,12 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			return
 		case derived.GetStatus().IsFinal():
 			d.copyRefundProof(c, derived.Status)
-			d.proposeOutcome(c, derived.Status, reasonNone)
+			decision := proposal{kind: proposalOutcome, status: derived.Status}
+			// A payer may have completed an attempt that the shard had superseded, and then failed to cancel.
+			if hashlock, err := swap.ParseCycleID(derived.CycleId); err == nil && !bytes.Equal(hashlock, c.record.Terms.Hashlock[:]) {
+				decision.reportedHashlock = hashlock
+			}
+			d.proposeDecision(c, decision)
 			return
 		}
 	}

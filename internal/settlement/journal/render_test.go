@@ -47,7 +47,7 @@ func encodeFullBatch() []byte {
 		IsReturn: true,
 	})
 	purposeID := swap.GetAllocationID(&pb.Allocation{
-		Purpose: &pb.LegPurpose{PayerRole: 1, PayeeRole: 1, TradeId: "fx", FromSlice: 1, ToSlice: 2, CounterAmount: 1},
+		Purpose: &pb.LegPurpose{PayerRole: 1, PayeeRole: 1, TradeId: "fx", FromSlice: 1, ToSlice: 2, CounterAmount: 1, Operator: "olga"},
 	})
 	encoder.AddLeg(&Leg{
 		Payee: 1, Secret: wire.Hash{1}, State: pb.LegClaimed, PreviousState: pb.LegLocked, Cause: 1, Reason: 1, LegIndex: 1,

@@ -65,6 +65,11 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	}
 	facts := summarizeViews(attempts, views)
 	cycle.Status, cycle.Reason = facts.deriveStatus()
+	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED {
+		// A returning shard's cancellations can add a later attempt, which must not change the cycle's ID.
+		refunded := facts.findLastCandidate()
+		attempts = append(slices.DeleteFunc(slices.Clone(attempts), func(other *attempt) bool { return other == refunded }), refunded)
+	}
 	describeAttempts(cycle, attempts)
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
 		cycle.AwaitedLedgers = facts.awaitedLedgers

@@ -1111,7 +1111,7 @@ type OutcomeDecision struct {
 	// Only in logs of versions 5 and 6: the wire.AppendOutcome of a cycle that the shard has lost, and that this one
 	// repeats. The outcome has its cycle IDs, schedule, business date and order of legs.
 	EarlierOutcome []byte `protobuf:"bytes,5,opt,name=earlier_outcome,json=earlierOutcome,proto3" json:"earlier_outcome,omitempty"`
-	// Only in logs of versions 5 and 6: the hashlock of a superseded attempt, which becomes the outcome's cycle ID.
+	// The hashlock of a superseded attempt, which becomes the outcome's cycle ID.
 	ReportedHashlock []byte `protobuf:"bytes,6,opt,name=reported_hashlock,json=reportedHashlock,proto3" json:"reported_hashlock,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
