@@ -72,6 +72,8 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 	depositOnFirstLedger(t, f.api, "first")
 	if hasArchive {
 		clustertest.WaitUntil(t, func() error { return f.access.WaitUntilAttached(ctx) })
+		// The shard needs a commit that the old disks lack too. An idle one may log nothing during so short a restart.
+		require.NoError(t, dropResult(f.api.AddMember(ctx, &pb.AddMemberRequest{Participant: "late"})))
 	}
 	f.lostDeposit = depositOnFirstLedger(t, f.api, "second")
 	f.lostCursor, _, err = f.followDeposits(0, 2)

@@ -26,6 +26,7 @@
 - [A relay above 8 MiB stopped a watcher for good](oversized-relay.md)
 - [After a shard's loss, a reuse took a settled ID during a ledger's outage](partly-reachable-reuse.md)
 - [A recorded refund was in no filtered list](recorded-refund-unlisted.md)
+- [A refund changes its cycle ID](refund-changes-cycle-id.md)
 - [A refund's record expires during its ledger's outage](refund-record-expires.md)
 - [After a shard's loss, the repetition of a refunded submission settled](refunded-repetition-settles.md)
 - [A reuse got ID_CONFLICT first and REFUSED later](refusal-after-conflict.md)
