@@ -136,7 +136,7 @@ func TestAuditFindsADepositThatTwoAttestorsHaveInvented(t *testing.T) {
 	for index := range 2 {
 		require.NoError(t, apitest.GetError(f.newAttestor(index).API.AttestEvents(t.Context(), &pb.AttestEventsRequest{Ledger: 1, Events: events})))
 	}
-	if violations := f.listViolations(); !strings.Contains(fmt.Sprint(violations), "other events than the chain") {
-		t.Errorf("violations=%q, expected the difference from the chain", violations)
+	if violations := f.listViolations(); len(violations) != 2 || !strings.Contains(violations[1], "other events than the chain") {
+		t.Errorf("violations=%q, expected the incarnation that has not started, and the difference from the chain", violations)
 	}
 }

@@ -15,6 +15,8 @@ const maxLostTimeoutMS = 60 * 60 * 1000
 type completionBounds struct {
 	firstEventMS, lastTimeoutMS   int64
 	firstLossEndMS, lastLossEndMS int64
+	// firstMissingLegMS is when a trade first had pending slices without an open leg.
+	firstMissingLegMS int64
 }
 
 func (b *completionBounds) addEvent(event *legEvent, timeMS int64) {
@@ -34,6 +36,9 @@ func (a *Auditor) ObserveLedgerLosses(ledger uint32, replicas []*pb.ReplicaInfo)
 }
 
 func (l *ledgerAudit) checkCompletions() {
+	if b := l.completions; b.firstMissingLegMS != 0 && (b.firstLossEndMS == 0 || b.firstMissingLegMS < b.firstLossEndMS) {
+		l.addViolation(checkDebt, "a trade has pending slices without a leg at time_ms=%d, before any accepted loss", b.firstMissingLegMS)
+	}
 	switch b := l.completions; {
 	case b.firstEventMS == 0:
 	case b.firstLossEndMS == 0 || b.firstEventMS < b.firstLossEndMS:

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -67,7 +68,9 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	}
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
 	// After a loss, slices are also pending for a leg that is missing.
-	previous.isInFlight = previous.isInFlight || next.isInFlight
+	if isOpen && next.isInFlight && !previous.isInFlight {
+		previous.isInFlight, l.completions.firstMissingLegMS = true, cmp.Or(l.completions.firstMissingLegMS, l.timeMS)
+	}
 	var defect string
 	switch {
 	case !isOpen && event.State < pb.TradeSettled && l.writes.observeOpening(key, l.timeMS):

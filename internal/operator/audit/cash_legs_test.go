@@ -106,6 +106,13 @@ func TestTradeEventsMustAgreeWithTheirHistory(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAcceptedLossExplainsPendingSlicesWithoutALeg(t *testing.T) {
+	t.Parallel()
+	h := newTestHistory()
+	h.addTradeEvent(h.addMatchedTrade(func(*pb.Trade) {}), func(trade *pb.Trade) { trade.PendingSliceCount = 1 })
+	h.assertVerdict(t, "debt")
+}
+
 func TestClosedTradeMustNotOpenAgain(t *testing.T) {
 	t.Parallel()
 	h, useOneSlice := newTestHistory(), func(trade *pb.Trade) { trade.SliceCount = 1 }
