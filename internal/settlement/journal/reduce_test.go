@@ -57,15 +57,25 @@ func TestReducedBatchKeepsWhatAFinderReads(t *testing.T) {
 		}
 	}
 	for length := 1; length < len(batch); length++ {
-		if isMalformed(journal.ReduceBatch(batch[:length])) != isMalformed(batch[:length]) {
+		expectedCount := countRecords(batch[:length])
+		if expectedCount >= 2 {
+			// The second record is the omitted one.
+			expectedCount--
+		}
+		if countRecords(journal.ReduceBatch(batch[:length])) != expectedCount {
 			t.Errorf("a batch truncated to length=%d reads differently once reduced", length)
 		}
 	}
 }
 
-func isMalformed(batch []byte) bool {
+// countRecords returns -1 for a malformed batch.
+func countRecords(batch []byte) (count int) {
 	var reader journal.Reader
 	for reader.Reset(batch); reader.ReadRecord(); {
+		count++
 	}
-	return reader.GetError() != nil
+	if reader.GetError() != nil {
+		return -1
+	}
+	return count
 }

@@ -58,6 +58,9 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 	probeCall(ctx, s, label, s.IssueToken,
 		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: owner, LifetimeMs: 1000})
 	probeCall(ctx, s, label, s.RevokeToken, &pb.RevokeTokenRequest{Participant: owner})
+	if _, issued, err := d.issueToken(ctx, owner, 0); err == nil {
+		probeCall(ctx, s, label, s.RevokeToken, &pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId})
+	}
 	probeCall(ctx, s, label, s.GetClusterStatus, &pb.GetClusterStatusRequest{})
 
 	probeCall(ctx, s, label, s.GetAccount, account)
