@@ -6,8 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -42,8 +46,7 @@ func TestOpenObligationTakesItsDocumentedMemory(t *testing.T) {
 		template *pb.PostCommand
 		maxBytes int64
 	}{
-		// "About 250 bytes" gets a margin of 2%, because the heap is that of the whole process.
-		"plain": {&pb.PostCommand{Id: "invoice-"}, 255},
+		"plain": {&pb.PostCommand{Id: "invoice-"}, 250},
 		"largest": {&pb.PostCommand{
 			Id: strings.Repeat("i", swap.MaxIDBytes-6), CounterpartyId: strings.Repeat("c", swap.MaxIDBytes),
 			Reference: strings.Repeat("r", wire.MaxReferenceBytes),
@@ -67,6 +70,44 @@ func TestOpenObligationTakesItsDocumentedMemory(t *testing.T) {
 			t.Errorf("%s: open_obligation_count=%d with %d bytes each, expected %d with at most %d",
 				name, count, actualBytes, 2*openCount, testCase.maxBytes)
 		}
+	}
+}
+
+// The store is the one on disk, whose filters and fences count. Each of the 1,000 accounts has debts before the measurement.
+func TestForwardDatedObligationTakesItsDocumentedMemory(t *testing.T) {
+	const openCount, batchSize, maxBytes = 100_000, 1_000, 15
+	store, err := storage.Open(storage.Options{Directory: t.TempDir(), Synchronous: true})
+	require.NoError(t, err)
+	defer store.Close()
+	state, entry := ledger.New(ledger.Config{ID: 1, LedgerCount: 1}), &machine.Entry{Version: machine.NewestVersion, TimeMS: startMS}
+	postAndMeasureHeap := func(first int) int64 {
+		for end := first + openCount; first < end; first += batchSize {
+			var posts []any
+			for index := first; index < first+batchSize; index++ {
+				posts = append(posts, &pb.PostCommand{
+					Debtor: fmt.Sprint("d", index%500), Creditor: fmt.Sprint("c", index/200%500), Amount: 1,
+					Id: fmt.Sprintf("invoice-%06d", index), Reference: fmt.Sprint("order-", index), ValueDate: uint32(30_000 + index%40),
+				})
+			}
+			// The history caches the records of the last few seconds, whatever their number.
+			entry.Index, entry.TimeMS, entry.Requests = entry.Index+1, entry.TimeMS+1000, []machine.Request{buildRequest(posts)}
+			store.History.BeginEntry(entry.Index, entry.TimeMS, 0)
+			state.Apply(entry, store.History)
+			require.NoError(t, store.History.EndEntry())
+		}
+		// A checkpoint flushes the write buffers, and the next one frees the capacity that they keep.
+		for range 2 {
+			checkpoint, err := store.History.BeginCheckpoint()()
+			require.NoError(t, err)
+			disk.ReleaseAll(checkpoint.ListFiles())
+		}
+		return measureHeapBytes()
+	}
+	initialBytes := postAndMeasureHeap(0)
+	actualBytes := (postAndMeasureHeap(openCount) - initialBytes) / openCount
+	t.Logf("%d bytes", actualBytes)
+	if count := state.GetStatus().OpenObligationCount; count != 2*openCount || actualBytes > maxBytes {
+		t.Errorf("open_obligation_count=%d with %d bytes each, expected %d with at most %d", count, actualBytes, 2*openCount, maxBytes)
 	}
 }
 

@@ -12,11 +12,11 @@ import (
 const routineRank = 1 << 63
 
 // IsUrgent returns pb.Obligation.urgent.
-func (o *Obligation) IsUrgent() bool { return o.isUrgent }
+func (o *Obligation) IsUrgent() bool { return o.HasFlag(flagUrgent) }
 
 // GetRank orders the debts that the ledger pays for one debtor: the urgent ones first, and then by sequence.
 func (o *Obligation) GetRank() uint64 {
-	if o.isUrgent {
+	if o.IsUrgent() {
 		return o.sequence
 	}
 	return o.sequence | routineRank
@@ -26,7 +26,9 @@ func (o *Obligation) GetRank() uint64 {
 func (t *obligationTable) indexExtension(index int32, attributes []byte) {
 	fields := wire.DecodeAttributes(attributes).Extension.DecodeFields()
 	added := t.records.Modify(index)
-	added.isUrgent = fields.GetUrgent()
+	if fields.GetUrgent() {
+		added.flags |= flagUrgent
+	}
 	if fields.GetDeadlineMs() == 0 || fields.DeadlineMissed {
 		return
 	}

@@ -161,7 +161,7 @@ func (d *Loader) LoadObligations(block []byte) error {
 func readObligation(fields *flat.Decoder, previous *Obligation) Stored {
 	flags := fields.ReadUint()
 	loaded := Obligation{
-		flags:    Flags(flags >> 1),
+		flags:    Flags(flags>>1) & conditionFlags,
 		sequence: previous.sequence + fields.ReadUint(), postedAtMS: previous.postedAtMS + fields.ReadInt(),
 		debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
 	}
@@ -180,7 +180,7 @@ func readObligation(fields *flat.Decoder, previous *Obligation) Stored {
 func appendObligation(block []byte, source, previous *Obligation, text []byte) []byte {
 	isAsPosted := source.amount == source.postedAmount && source.pending|source.settled|source.cancelled == 0 &&
 		source.lastPaymentCursor == 0
-	flags := uint64(source.flags) << 1
+	flags := uint64(source.flags&conditionFlags) << 1
 	if isAsPosted {
 		flags |= 1
 	}

@@ -11,7 +11,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// Obligation mirrors pb.Obligation, which documents the fields.
+// Obligation mirrors pb.Obligation, which documents the fields. They fill 96 bytes, so one more byte would add 8.
 type Obligation struct {
 	// sequence and children come first, so that a search of a tree or of the order reads one cache line.
 	sequence uint64
@@ -28,16 +28,12 @@ type Obligation struct {
 	text     compact.Text
 	idLength uint8
 	flags    Flags
-	// isUrgent repeats a field of the text.
-	isUrgent bool
-	// isReloaded is true if the obligation is in obligationTable.reloadedOrder instead of its order.
-	isReloaded bool
 }
 
-// Flags is a bit set of the conditions that keep new legs from an obligation.
+// Flags is a bit set. The exported flags are the conditions that keep new legs from an obligation.
 type Flags uint8
 
-// The values are stored in snapshots.
+// The values in conditionFlags are stored in snapshots.
 const (
 	FlagCancelRequested Flags = 1 << iota
 	// FlagClosed marks a record that is freed before the current entry ends.
@@ -46,13 +42,19 @@ const (
 	FlagHeldByCreditor
 	// FlagNotDue is set until an entry at or after the due time clears it.
 	FlagNotDue
+	// flagUrgent repeats a field of the text.
+	flagUrgent
+	// flagReloaded is set if the obligation is in obligationTable.reloadedOrder instead of its order.
+	flagReloaded
+
+	conditionFlags = FlagCancelRequested | FlagClosed | FlagHeldByDebtor | FlagHeldByCreditor | FlagNotDue
 )
 
 // HasFlag reports whether any bit of flag is set.
 func (o *Obligation) HasFlag(flag Flags) bool { return o.flags&flag != 0 }
 
 // IsEligible reports whether a new leg may pay the obligation.
-func (o *Obligation) IsEligible() bool { return o.flags == 0 }
+func (o *Obligation) IsEligible() bool { return !o.HasFlag(conditionFlags) }
 
 // GetFreeAmount returns the part that is neither pending nor settled.
 func (o *Obligation) GetFreeAmount() int64 { return o.amount - o.pending - o.settled }

@@ -55,7 +55,7 @@ type orderGap struct{ start, end int32 }
 // hasOrderEntry reports whether an entry with sequence, of reloadedOrder if isReloaded, is that of o and not of an earlier
 // record at its index.
 func (o *Obligation) hasOrderEntry(sequence uint64, isReloaded bool) bool {
-	return o.sequence == sequence && o.isReloaded == isReloaded
+	return o.sequence == sequence && o.HasFlag(flagReloaded) == isReloaded
 }
 
 func (t *obligationTable) addOrderEntry(added orderEntry, isReloaded bool) {

@@ -94,7 +94,7 @@ func (d *Partition) AddPosted(write *PreparedPost, sequence uint64, timeMS int64
 }
 
 // storeObligation gives a new record its text, and links it. Its sequence must be the greatest so far, unless it
-// isReloaded. It returns the change of its pair's nettable amount.
+// has flagReloaded. It returns the change of its pair's nettable amount.
 func (d *Partition) storeObligation(
 	index int32, key *machine.IDKey, id string, idHash uint64, attributes []byte,
 ) (nettableChange int64) {
@@ -107,7 +107,7 @@ func (d *Partition) storeObligation(
 	copy(text[idOffset+len(id):], attributes)
 	added.idLength = uint8(len(id))
 	t.index.Insert(CombineIDHash(added.debtor, idHash), index)
-	t.addOrderEntry(orderEntry{added.sequence, index, buildHints(added.debtor, added.creditor, idHash)}, added.isReloaded)
+	t.addOrderEntry(orderEntry{added.sequence, index, buildHints(added.debtor, added.creditor, idHash)}, added.HasFlag(flagReloaded))
 	t.openCount++
 	if len(attributes) > 0 {
 		t.indexExtension(index, attributes)
@@ -180,7 +180,7 @@ func (d *Partition) RemoveClosedObligations() {
 		t.index.Remove(closed.hash, closed.index)
 		removed := t.records.Get(closed.index)
 		d.getDebtor(removed.debtor).debtCount--
-		if removed.isReloaded {
+		if removed.HasFlag(flagReloaded) {
 			t.reloadedOrder.Delete(orderEntry{sequence: removed.sequence})
 		}
 		t.texts.Remove(removed.text)

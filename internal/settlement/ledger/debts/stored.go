@@ -129,7 +129,7 @@ func (d *Partition) evictObligations(selected []timers.Timer, number int, store 
 // ReloadObligation adds an evicted obligation as it was. Its partition may have no task.
 func (t *Table) ReloadObligation(source Stored, accountTable *accounts.Table) Ref {
 	t.entryReloadCount++
-	source.isReloaded = true
+	source.flags |= flagReloaded
 	partition := t.GetPartition(source.debtor)
 	partition.storeLoaded([]Stored{source}, accountTable, nil)
 	reloaded, _ := partition.FindObligation(source.debtor, source.id)
@@ -158,7 +158,7 @@ func (t *Table) ReleaseObligations(released []Stored, accountTable *accounts.Tab
 			if source := &released[index]; GetPartitionNumber(source.debtor) == number {
 				buffer.obligations = append(buffer.obligations, *source)
 				added := &buffer.obligations[len(buffer.obligations)-1]
-				added.flags, added.isReloaded = added.flags&^FlagNotDue, true
+				added.flags = added.flags&^FlagNotDue | flagReloaded
 			}
 		}
 		for chunk := range slices.Chunk(buffer.obligations, loadedChunkSize) {
