@@ -5,8 +5,6 @@ package deployment
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -28,19 +26,24 @@ type Deployment struct {
 	// Access is set by Open.
 	*cluster.Access
 	directory, network string
+	reservations       supervisor.PortReservations
 
 	mutex     sync.Mutex
 	processes map[string]*supervisor.Process
 }
 
-// New draws the machines' addresses. directory receives the operator's files, and those of each machine.
+// New reserves the machines' addresses. directory receives the operator's files, and those of each machine.
 func New(directory string) (*Deployment, error) {
 	if runtime.GOOS != "linux" {
 		return nil, ErrUnsupported
 	}
 	directory, err := filepath.Abs(directory)
-	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
-	return &Deployment{directory: directory, network: network, processes: map[string]*supervisor.Process{}}, err
+	if err != nil {
+		return nil, err
+	}
+	d := &Deployment{directory: directory, processes: map[string]*supervisor.Process{}}
+	d.network, err = d.reservations.ReserveNetwork()
+	return d, err
 }
 
 // GetHost completes a name such as "1" or "1@a", whose number is the last byte of the address.
@@ -167,4 +170,5 @@ func (d *Deployment) Stop() {
 	if d.Access != nil {
 		d.Close()
 	}
+	d.reservations.ReleaseAll()
 }

@@ -2,7 +2,6 @@ package replay_test
 
 import (
 	"context"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/operator/supervisor"
 )
 
 const runnerCount = 3
@@ -29,15 +29,16 @@ func createGenerator(t *testing.T, running *clustertest.Cluster, seed uint64) *w
 	return generator
 }
 
-func listFreeAddresses(t *testing.T) (addresses []string) {
+func reserveAddresses(t *testing.T) (addresses []string) {
 	t.Helper()
+	var reservations supervisor.PortReservations
+	t.Cleanup(reservations.ReleaseAll)
 	for range runnerCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := reservations.ReserveAddress("", false)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, address)
 	}
 	return addresses
 }
@@ -47,7 +48,7 @@ func runTogether(
 	t *testing.T, running *clustertest.Cluster, seeds [runnerCount]uint64,
 	lastContext context.Context, lastObserver replay.Observer,
 ) (reports [runnerCount]*replay.Report, errs [runnerCount]error) {
-	addresses := listFreeAddresses(t)
+	addresses := reserveAddresses(t)
 	var runners sync.WaitGroup
 	for index, seed := range seeds {
 		ctx, options := t.Context(), replay.Options{Runners: replay.Runners{Addresses: addresses, Index: index}}

@@ -39,7 +39,7 @@ type awaitedHostFixture struct {
 
 func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture {
 	longtest.AcquireClusterSlot(t)
-	f := &awaitedHostFixture{t: t, directory: t.TempDir(), dataDirectory: t.TempDir(), network: drawLoopbackNetwork(t)}
+	f := &awaitedHostFixture{t: t, directory: t.TempDir(), dataDirectory: t.TempDir(), network: reserveLoopbackNetwork(t)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.WaitTimeout)
 	t.Cleanup(cancel)
 	f.ctx = ctx

@@ -161,7 +161,7 @@ func TestSingleBackupNamesADetachedGroup(t *testing.T) {
 func TestRestoreKeepsTheDeploymentsOptions(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)
-	network, directory := drawLoopbackNetwork(t), t.TempDir()
+	network, directory := reserveLoopbackNetwork(t), t.TempDir()
 	deployment := createDeployment(network + "1")
 	deployment.DataDirectory, deployment.APINames, deployment.ArchiveHosts = t.TempDir(), []string{"api.example.com"}, []string{network + "2"}
 	original, err := cluster.Initialize(directory, deployment, append(slices.Clone(archivedProfile), "gateway_count=1"))

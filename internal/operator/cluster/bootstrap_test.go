@@ -20,7 +20,7 @@ import (
 func TestMachineThatNeverStartsCanBeReplaced(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)
-	network := drawLoopbackNetwork(t)
+	network := reserveLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
 	_, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})
@@ -55,7 +55,7 @@ func listHostNodeIDs(placed *config.Cluster, host string) (ids []config.NodeID) 
 func TestClusterFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
 	t.Parallel()
 	longtest.AcquireClusterSlot(t)
-	network := drawLoopbackNetwork(t)
+	network := reserveLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
 	created, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})

@@ -161,7 +161,7 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)
-	network := drawLoopbackNetwork(t)
+	network := reserveLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
 	_, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})

@@ -279,7 +279,7 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 			for _, address := range node.ListAddressFields() {
 				// Without a reservation the node still starts, unless the port is taken, which it then reports.
 				if parsed, err := netip.ParseAddrPort(*address); err == nil {
-					_, _ = l.ports.ReservePort(int(parsed.Port()), true)
+					_, _ = l.ports.SharePort(int(parsed.Port()))
 				}
 			}
 			l.network.SetCluster(cluster)

@@ -3,9 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/machines/daemon"
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/test/longtest"
 )
@@ -137,12 +136,16 @@ func startHost(t *testing.T, directory, host string) (kill func()) {
 	return kill
 }
 
-// drawLoopbackNetwork returns the prefix of addresses that stand for separate hosts.
-func drawLoopbackNetwork(t *testing.T) string {
+// reserveLoopbackNetwork returns the prefix of addresses that stand for separate hosts.
+func reserveLoopbackNetwork(t *testing.T) string {
 	if runtime.GOOS != "linux" {
 		t.Skip("each host is an address in 127.0.0.0/8, which only Linux routes to loopback")
 	}
-	return fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	var reservations supervisor.PortReservations
+	t.Cleanup(reservations.ReleaseAll)
+	prefix, err := reservations.ReserveNetwork()
+	requireNoError(t, err)
+	return prefix
 }
 
 func connectWhenReady(ctx context.Context, t *testing.T, directory string) (*cluster.Access, *client.Client) {
@@ -187,7 +190,7 @@ func TestReplaceLostHostUnderLoad(t *testing.T) {
 }
 
 func replaceLostHost(t *testing.T, restartSurvivors bool) {
-	network := drawLoopbackNetwork(t)
+	network := reserveLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
 	created, err := cluster.Initialize(directory, deployment,

@@ -44,7 +44,7 @@ func (l *Local) prepareDirectory(layout layout) error {
 	return writeLocalFiles(layout, cluster, isNew)
 }
 
-// writeStoppedLocalCluster writes a new local cluster that Start can run later.
+// writeStoppedLocalCluster writes a new local cluster that Start can run later. Start replaces the ports that are taken by then.
 func writeStoppedLocalCluster(layout layout, cluster *config.Cluster) error {
 	var local Local
 	defer local.ports.ReleaseAll()
@@ -144,12 +144,12 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 		})
 		fixedAddress = &cluster.Nodes[index].APIAddress
 		// This comes first, so that no other node is given the port.
-		*fixedAddress, err = l.ports.ReservePort(int(l.options.APIPort), true)
+		*fixedAddress, err = l.ports.SharePort(int(l.options.APIPort))
 		if err != nil {
 			return err
 		}
 	}
-	// API addresses come first: one may share a port, so it would also accept a port that a node has just got.
+	// API addresses come first, so that no other node is given their previous ports.
 	for _, isPublic := range []bool{true, false} {
 		for index := range cluster.Nodes {
 			node := &cluster.Nodes[index]

@@ -10,7 +10,7 @@ import (
 func TestAPIAddressIsGivenToNoOtherNode(t *testing.T) {
 	t.Parallel()
 	var probe supervisor.PortReservations
-	apiAddress, err := probe.ReservePort(0, false)
+	apiAddress, err := probe.ReserveAddress("", false)
 	if err != nil {
 		t.Fatal(err)
 	}

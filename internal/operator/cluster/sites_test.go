@@ -35,7 +35,7 @@ func waitForLeadersIn(ctx context.Context, t *testing.T, access *cluster.Access,
 func TestLeadersFollowTheSitesThatARunningClusterIsGiven(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)
-	network, directory := drawLoopbackNetwork(t), t.TempDir()
+	network, directory := reserveLoopbackNetwork(t), t.TempDir()
 	deployment := createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
 	_, err := cluster.Initialize(directory, deployment, []string{"ledger_count=3"})

@@ -7,3 +7,4 @@
 - [A paused node accepted a write](pause-returns-early.md)
 - [The test of the largest payload failed under the race detector](payload-test-under-race-detector.md)
 - [Two tests raced with the cluster](races-in-two-tests.md)
+- [A restarted local cluster could take another cluster's port](shared-api-port.md)
