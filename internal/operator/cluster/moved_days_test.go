@@ -3,14 +3,13 @@ package cluster_test
 import (
 	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/base/objectstore/s3test"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -31,9 +30,34 @@ func readMovedStatement(t *testing.T, api *client.Client) (string, error) {
 
 func TestMovedDaysStayReadableAlsoAfterARestore(t *testing.T) {
 	t.Parallel()
+	checkMovedDays(t, objectstore.Location{Address: t.TempDir()}, objectstore.Location{Address: t.TempDir()})
+}
+
+func TestMovedDaysInABucketStayReadableAlsoAfterARestore(t *testing.T) {
+	t.Parallel()
+	location := s3test.StartServer(t)
+	newLocation := location
+	newLocation.Address += "-restored"
+	checkMovedDays(t, location, newLocation)
+}
+
+func listDayRecords(t *testing.T, location objectstore.Location) (objectstore.Store, []string) {
+	t.Helper()
+	store, err := objectstore.Open(location)
+	requireNoError(t, err)
+	names, err := store.ListObjects(t.Context(), "days")
+	requireNoError(t, err)
+	if len(names) != 8 {
+		t.Fatalf("location=%s has records=%q, expected an index and blocks for each ledger and day", location.Address, names)
+	}
+	return store, names
+}
+
+// checkMovedDays moves the days of a cluster to location, and copies them to newLocation for the restored cluster.
+func checkMovedDays(t *testing.T, location, newLocation objectstore.Location) {
 	profile := []string{"ledger_count=2", "finder_count=0", "replica_count=1"}
 	original := clustertest.Start(t, profile...)
-	api, location := original.NewOperatorClient(), objectstore.Location{Address: t.TempDir()}
+	api := original.NewOperatorClient()
 	for _, date := range movedDates {
 		deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: date, Amount: 5}
 		requireNoError(t, dropResult(api.Deposit(t.Context(), deposit)))
@@ -65,15 +89,16 @@ func TestMovedDaysStayReadableAlsoAfterARestore(t *testing.T) {
 	directory := t.TempDir()
 	restoreState(t, openBackup(t, source), time.Time{}, directory, cluster.Deployment{})
 	restored := clustertest.StartInDirectory(t, directory, profile...)
-	newLocation := enableBackup(t, restored.Access, objectstore.Location{Address: t.TempDir()}).Location
+	enableBackup(t, restored.Access, newLocation)
 	waitForCut(t, restored.Access)
 	if err := recovery.CheckMovedDays(t.Context(), restored.Access); err == nil || !strings.Contains(err.Error(), "copy-days") {
 		t.Errorf("CheckMovedDays returned %v, expected an error that names copy-days", err)
 	}
 	requireNoError(t, dropResult(recovery.CopyMovedDays(t.Context(), restored.Access, source)))
-	requireNoError(t, os.RemoveAll(filepath.Join(location.Address, "days")))
-	requireStatement(restored.NewOperatorClient())
-	if names, _ := filepath.Glob(filepath.Join(newLocation.Address, "days", "*")); len(names) != 8 {
-		t.Errorf("the new location has records=%q, expected an index and blocks for each ledger and day", names)
+	store, names := listDayRecords(t, location)
+	for _, name := range names {
+		requireNoError(t, store.DeleteObject(t.Context(), name))
 	}
+	requireStatement(restored.NewOperatorClient())
+	listDayRecords(t, newLocation)
 }

@@ -42,9 +42,12 @@ type Directory struct {
 }
 
 // Open creates the directory at path if it is missing. The caller calls Close.
-func Open(path string) (*Directory, error) {
+func Open(path string) (*Directory, error) { return openDirectory(storage.Options{Directory: path}) }
+
+func openDirectory(options storage.Options) (*Directory, error) {
 	// A merge in the background would be abandoned at the end of each audit.
-	store, err := storage.Open(storage.Options{Directory: path, Group: "audit", Synchronous: true})
+	options.Group, options.Synchronous = "audit", true
+	store, err := storage.Open(options)
 	if err != nil {
 		return nil, err
 	}
