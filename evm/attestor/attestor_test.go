@@ -32,17 +32,16 @@ func TestOneFalseAttestorNeitherIssuesNorBlocksFunds(t *testing.T) {
 	_, err := f.Operator.Deposit(ctx, &pb.FundsRequest{Ledger: 1, Participant: "bob", Amount: 1, RequestId: "wire"})
 	apitest.ExpectError(t, err, apierror.InvalidArgument, "funded only by deposits in vault")
 
-	vault := f.chain.Vault.DescribeVault()
-	vault.Attestors, vault.MinPayout = attestorNames, 1
-	_, err = f.Operator.BindVault(ctx, &pb.BindVaultRequest{Ledger: 2, Vault: vault, RequestId: "second"})
-	apitest.ExpectError(t, err, apierror.InvalidArgument, "already backs ledger=1")
+	apitest.ExpectError(t, f.bindVault(2), apierror.InvalidArgument, "already backs ledger=1")
 
 	depositor := ethereum.FormatAddress(crypto.PubkeyToAddress(f.chain.Depositor.PublicKey))
 	f.chain.SendDeposit("alice", 100)
-	f.chain.SendDeposit("alcie", 7)
 	f.chain.FinalizeBlocks()
 	f.startAttestor(0)
 	f.startAttestor(1)
+	f.mineUntil(f.checkDrained)
+	f.chain.SendDeposit("alcie", 7)
+	f.chain.FinalizeBlocks()
 	f.mineUntil(f.checkDrained)
 	require.NoError(t, errors.Join(f.checkBalance("alice", 100), f.checkBalance("bob", 0)))
 	events, err := f.chain.Vault.ReadEvents(ctx, nil, 10)

@@ -28,12 +28,21 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, overrides ...string) *fixture {
+	f := startUnboundFixture(t, overrides...)
+	require.NoError(t, f.bindVault(1))
+	return f
+}
+
+func startUnboundFixture(t *testing.T, overrides ...string) *fixture {
 	f := &fixture{t: t, chain: anviltest.Start(t), Fixture: apitest.StartFixture(t, append(overrides, "ledger_count=2")...)}
-	vault := f.chain.Vault.DescribeVault()
-	vault.Attestors, vault.MinPayout = attestorNames, 1
-	require.NoError(t, apitest.GetError(f.Operator.BindVault(t.Context(), &pb.BindVaultRequest{Ledger: 1, Vault: vault, RequestId: "bind"})))
 	f.AddMembers(t, "alice", "bob")
 	return f
+}
+
+func (f *fixture) bindVault(ledger uint32) error {
+	vault := f.chain.Vault.DescribeVault()
+	vault.Attestors, vault.MinPayout = attestorNames, 1
+	return apitest.GetError(f.Operator.BindVault(f.t.Context(), &pb.BindVaultRequest{Ledger: ledger, Vault: vault, RequestId: "bind"}))
 }
 
 func (f *fixture) issueToken(index int) string {

@@ -24,9 +24,9 @@ const (
 	maxExcludedAddresses = 16
 )
 
-// bindVault is final.
+// bindVault is final. It also applies while payments are suspended, because the lost data may include the binding.
 func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
-	if rejection := cmp.Or(l.checkNotRetired(), l.checkPaymentsAllowed(), l.checkCompleted("")); rejection != nil {
+	if rejection := l.checkNotRetired(); rejection != nil {
 		return rejection
 	}
 	if err := validateVault(vault); err != nil {
@@ -102,15 +102,10 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	l.setActor(wire.Actor{})
 	for _, event := range command.Events {
 		// A lost incarnation may have had that member, and paid its deposit out.
-		mayBeForgotten := l.paymentsSuspended && !l.backing.IsIncarnationStarted
-		l.applyChainEvent(event, !mayBeForgotten && slices.Contains(command.UnknownNames, event.Participant))
+		l.applyChainEvent(event, l.backing.IsIncarnationStarted && slices.Contains(command.UnknownNames, event.Participant))
 	}
 	l.confirmPaidWithdrawals()
-	// A copy from before the binding learns of its loss only here.
-	if len(l.backing.Overpayments) > 0 && !l.paymentsSuspended {
-		l.suspendPayments()
-		l.emitPaused()
-	}
+	l.updateVaultSuspension()
 	return accepted
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -10,10 +11,13 @@ import (
 )
 
 const (
-	codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	codeInvalid           = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	codePaymentsSuspended = pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED
 	// unknownName is no member's.
 	unknownName = "dave"
 )
+
+var lossEntries = map[string]machine.Entry{"restore": {FollowsRestore: true}, "accepted loss": {FollowsLoss: true}}
 
 func (s writeSender) bindVault(id string, expected pb.ErrorCode) {
 	s.t.Helper()
@@ -29,6 +33,41 @@ func (s writeSender) attestEvent(event *pb.ChainEvent, expected pb.ErrorCode) {
 	event.BlockHash, event.Address = "hash", "0xab"
 	command := &pb.AttestCommand{Events: []*pb.ChainEvent{event}, UnknownNames: []string{unknownName}}
 	s.expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: command}}, expected)
+}
+
+func (f *fixture) readBacking(limit uint32) *pb.LedgerQueryResult {
+	return f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: limit}}})
+}
+
+// applyChainEvent lets two attestors report event as the vault's next one, and restarts the ledger.
+func (f *fixture) applyChainEvent(event *pb.ChainEvent) {
+	f.t.Helper()
+	event.Sequence = f.readBacking(0).Backing.LastEvent.GetSequence() + 1
+	f.asMember("a").attestEvent(event, codeSuccess)
+	f.asMember("b").attestEvent(event, codeSuccess)
+	f.restartLedger()
+}
+
+func (f *fixture) startIncarnation() {
+	f.t.Helper()
+	f.applyChainEvent(&pb.ChainEvent{IncarnationId: f.readBacking(0).Backing.IncarnationId})
+}
+
+func (f *fixture) requestPayout(payer, address string, amount int64, expected pb.ErrorCode) {
+	f.t.Helper()
+	f.expectCode(&pb.TransferCommand{RequestId: f.newRequestID(), Payer: payer, Payee: swap.Issuer, Amount: amount, Beneficiary: address}, expected)
+}
+
+func (f *fixture) requestResumption(expected pb.ErrorCode) {
+	f.t.Helper()
+	f.expectCode(&pb.SetPausedCommand{RequestId: f.newRequestID()}, expected)
+}
+
+// applyLossEntry applies the first entry after a restore or an accepted loss.
+func (f *fixture) applyLossEntry(entry machine.Entry) {
+	f.index++
+	entry.Version, entry.Index, entry.TimeMS = f.version, f.index, f.timeMS
+	f.history.Apply(f.ledger, &entry)
 }
 
 func TestOnlyALedgerWithoutFundsGetsAVaultAndKeepsIt(t *testing.T) {
@@ -61,6 +100,7 @@ func TestBackedLedgerKeepsItsReportsAndTotalsAcrossRestarts(t *testing.T) {
 		f.restartLedger()
 	}
 	f.expectFunds("alice", 100, 0, 0)
+	f.startIncarnation()
 
 	withdraw := func(id, beneficiary string, amount int64, expected pb.ErrorCode) {
 		t.Helper()
@@ -75,14 +115,10 @@ func TestBackedLedgerKeepsItsReportsAndTotalsAcrossRestarts(t *testing.T) {
 	withdraw("second", "0xab", 20, codeSuccess)
 	olga.decideWithdrawal("second", pb.WithdrawalVoided, codeInvalid)
 	for _, attestor := range []string{"a", "c"} {
-		f.asMember(attestor).attestEvent(&pb.ChainEvent{Sequence: 2, PaidTotal: 10}, codeSuccess)
-	}
-	incarnationID := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}}).Backing.IncarnationId
-	for _, attestor := range []string{"a", "c"} {
-		f.asMember(attestor).attestEvent(&pb.ChainEvent{Sequence: 3, IncarnationId: incarnationID}, codeSuccess)
+		f.asMember(attestor).attestEvent(&pb.ChainEvent{Sequence: 3, PaidTotal: 10}, codeSuccess)
 	}
 	f.restartLedger()
-	payouts := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: 9}}}).Payouts
+	payouts := f.readBacking(9).Payouts
 	pending := f.listWithdrawals(&pb.PendingQuery{}).Withdrawals
 	if len(payouts) != 1 || payouts[0].OrderedTotal != 30 || payouts[0].PaidTotal != 10 || len(pending) != 1 || pending[0].Id != "second" {
 		t.Errorf("payouts=%v and pending=%v, expected 10 of 30 to be paid, and the second withdrawal pending", payouts, pending)
@@ -94,56 +130,82 @@ func TestBackedLedgerKeepsItsReportsAndTotalsAcrossRestarts(t *testing.T) {
 
 func TestBackedLedgerThatHasLostDataMovesNothingUntilItKnowsEveryPayout(t *testing.T) {
 	t.Parallel()
-	const codeSuspended = pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED
-	for name, entry := range map[string]*machine.Entry{"restore": {FollowsRestore: true}, "accepted loss": {FollowsLoss: true}} {
+	for name, entry := range lossEntries {
+		for _, hasBinding := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s with has_binding=%t", name, hasBinding), func(t *testing.T) {
+				t.Parallel()
+				f, lostID := newFixture(t), uint64(1)
+				f.requestResumption(codeSuccess)
+				if !hasBinding {
+					f.applyLossEntry(entry)
+				}
+				f.asOperator("olga").bindVault("vault", codeSuccess)
+				f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+				if hasBinding {
+					lostID = f.readBacking(0).Backing.IncarnationId
+					f.applyLossEntry(entry)
+				}
+				f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+				f.applyChainEvent(&pb.ChainEvent{IncarnationId: lostID})
+				f.expectRecoveryOfLostPayout()
+			})
+		}
+	}
+}
+
+// expectRecoveryOfLostPayout takes a ledger on which alice has 100, and that has yet to read a lost payout of 61.
+func (f *fixture) expectRecoveryOfLostPayout() {
+	f.t.Helper()
+	f.requestPayout("alice", "0xcd", 100, codePaymentsSuspended)
+	f.expectCode(&pb.TransferCommand{RequestId: "transfer", Payer: "alice", Payee: "bob", Amount: 100}, codePaymentsSuspended)
+	f.requestResumption(codeInvalid)
+
+	f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 1})
+	f.applyChainEvent(&pb.ChainEvent{PaidTotal: 61})
+	f.startIncarnation()
+	f.requestResumption(codeInvalid)
+	f.requestPayout("alice", "0xab", 62, codePaymentsSuspended)
+	f.requestPayout("alice", "0xAB", 60, codeSuccess)
+	f.requestPayout(unknownName, "0xab", 1, codeSuccess)
+	f.applyChainEvent(&pb.ChainEvent{Participant: "bob", Deposit: 1})
+	f.requestPayout("alice", "0xcd", 40, codePaymentsSuspended)
+	f.requestResumption(codeSuccess)
+	f.requestPayout("alice", "0xcd", 40, codeSuccess)
+	if payouts := f.readBacking(9).Payouts; len(payouts) != 1 || payouts[0].Address != "0xcd" || payouts[0].OrderedTotal != 40 {
+		f.t.Fatalf("payouts=%v, expected only the new withdrawal of 40", payouts)
+	}
+}
+
+// Such a ledger was resumed before its binding was repeated, or is of a new cluster.
+func TestLedgerThatBindsAUsedVaultMovesNothingUntilItKnowsEveryPayout(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+	f.expectRecoveryOfLostPayout()
+}
+
+func TestFirstIncarnationEndsOnlyItsOwnSuspension(t *testing.T) {
+	t.Parallel()
+	pauseLedger := func(f *fixture) { f.requireAccepted(&pb.SetPausedCommand{RequestId: f.newRequestID(), Paused: true}) }
+	for name, testCase := range map[string]struct {
+		beforeDeposit, afterDeposit func(*fixture)
+		expected                    pb.ErrorCode
+	}{
+		"no pause":      {func(*fixture) {}, func(*fixture) {}, codeSuccess},
+		"earlier pause": {pauseLedger, func(*fixture) {}, codePaymentsSuspended},
+		"later pause":   {func(*fixture) {}, pauseLedger, codePaymentsSuspended},
+		"later restore": {func(*fixture) {}, func(f *fixture) { f.applyLossEntry(lossEntries["restore"]) }, codePaymentsSuspended},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)
-			getIncarnationID := func() uint64 {
-				return f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}}).Backing.IncarnationId
-			}
-			sequence := uint64(0)
-			applyEvent := func(event *pb.ChainEvent) {
-				t.Helper()
-				sequence++
-				event.Sequence = sequence
-				f.asMember("a").attestEvent(event, codeSuccess)
-				f.asMember("b").attestEvent(event, codeSuccess)
-				f.restartLedger()
-			}
-			withdraw := func(payer, address string, amount int64, expected pb.ErrorCode) {
-				t.Helper()
-				f.expectCode(&pb.TransferCommand{RequestId: f.newRequestID(), Payer: payer, Payee: swap.Issuer, Amount: amount, Beneficiary: address}, expected)
-			}
-			resume := func(expected pb.ErrorCode) {
-				t.Helper()
-				f.expectCode(&pb.SetPausedCommand{RequestId: f.newRequestID()}, expected)
-			}
 			f.asOperator("olga").bindVault("vault", codeSuccess)
-			lostID := getIncarnationID()
-			applyEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
-
-			f.index++
-			entry.Version, entry.Index, entry.TimeMS = f.version, f.index, f.timeMS
-			f.history.Apply(f.ledger, entry)
-			f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
-			applyEvent(&pb.ChainEvent{IncarnationId: lostID})
-			withdraw("alice", "0xcd", 100, codeSuspended)
-			resume(codeInvalid)
-
-			applyEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 1})
-			applyEvent(&pb.ChainEvent{PaidTotal: 61})
-			applyEvent(&pb.ChainEvent{IncarnationId: getIncarnationID()})
-			resume(codeInvalid)
-			withdraw("alice", "0xab", 62, codeSuspended)
-			withdraw("alice", "0xAB", 60, codeSuccess)
-			withdraw(unknownName, "0xab", 1, codeSuccess)
-			resume(codeSuccess)
-			withdraw("alice", "0xcd", 40, codeSuccess)
-			payouts := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: 9}}}).Payouts
-			if len(payouts) != 1 || payouts[0].Address != "0xcd" || payouts[0].OrderedTotal != 40 {
-				t.Errorf("payouts=%v, expected only the new withdrawal of 40", payouts)
-			}
+			testCase.beforeDeposit(f)
+			f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+			testCase.afterDeposit(f)
+			f.startIncarnation()
+			f.requestPayout("alice", "0xcd", 100, testCase.expected)
 		})
 	}
 }

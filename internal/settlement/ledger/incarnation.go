@@ -12,14 +12,41 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A backed ledger that has lost data may have ordered payouts that it no longer knows. So it takes a new incarnation ID, and
-// moves no money until its vault has fenced the earlier ones, and their payouts are repeated. See journal/decisions/vault.md.
+// A backed ledger that has lost data may have ordered payouts that it no longer knows, and a new binding may repeat a lost one.
+// So at both it takes a new incarnation ID, and moves no money until its vault has fenced the earlier ones, and their payouts
+// are repeated. See journal/decisions/vault.md.
 
 // replaceIncarnation derives the ID from the current entry, which no lost history has had. A counter would be lost with the data.
 func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
 	digest := sha256.Sum256(fmt.Append(nil, l.config.ID, l.cursor, entryTimeMS))
 	l.backing = proto.CloneOf(l.backing)
 	l.backing.IncarnationId, l.backing.IsIncarnationStarted = binary.BigEndian.Uint64(digest[:])|1, false
+	l.backing.ResumesAtStart = false
+}
+
+// updateVaultSuspension follows the vault's events, which alone fund the ledger, in the same command. It modifies l.backing.
+func (l *Ledger) updateVaultSuspension() {
+	knowsPayouts := l.checkPayoutsKnown() == nil
+	if !knowsPayouts && !l.paymentsSuspended {
+		l.backing.ResumesAtStart = !l.paused && !l.awaitsCompletion
+		l.suspendPayments()
+		l.emitPaused()
+	}
+	if l.backing.ResumesAtStart && knowsPayouts {
+		l.paymentsSuspended = false
+		l.setPaused(false, 0)
+	}
+	if knowsPayouts || len(l.backing.Overpayments) > 0 {
+		l.backing.ResumesAtStart = false
+	}
+}
+
+// keepVaultSuspension leaves the end of the suspension, if any, to an operator.
+func (l *Ledger) keepVaultSuspension() {
+	if l.backing.GetResumesAtStart() {
+		l.backing = proto.CloneOf(l.backing)
+		l.backing.ResumesAtStart = false
+	}
 }
 
 // checkPayoutsKnown returns an error while the vault has made, or may yet make, a payout that the ledger has not ordered.

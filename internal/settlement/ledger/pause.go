@@ -17,6 +17,9 @@ var backupIDPattern = regexp.MustCompile(`^backup-[A-Z2-7]{26}$`)
 
 // changePause stops or resumes new reservations. Locks, claims and refunds continue.
 func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
+	if command.Paused {
+		l.keepVaultSuspension()
+	}
 	switch leaseMS := command.GetLeaseMs(); {
 	case command.LeaseMs == nil:
 		if !command.Paused || command.ResumePayments {

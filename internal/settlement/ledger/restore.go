@@ -24,6 +24,9 @@ func (l *Ledger) checkPaymentsAllowed() *pb.LedgerResult {
 	if !l.paymentsSuspended {
 		return nil
 	}
+	if err := l.checkPayoutsKnown(); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d was restored from a backup or has lost data, and moves no money until an operator resumes it", l.config.ID)
 }

@@ -198,8 +198,10 @@ type Backing struct {
 	IncarnationId uint64 `protobuf:"varint,10,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
 	// The ledger has applied the event that started incarnation_id, and so knows every payout of its earlier incarnations.
 	IsIncarnationStarted bool `protobuf:"varint,11,opt,name=is_incarnation_started,json=isIncarnationStarted,proto3" json:"is_incarnation_started,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The ledger has suspended its payments only because events preceded its first incarnation, whose start ends that.
+	ResumesAtStart bool `protobuf:"varint,12,opt,name=resumes_at_start,json=resumesAtStart,proto3" json:"resumes_at_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Backing) Reset() {
@@ -305,6 +307,13 @@ func (x *Backing) GetIncarnationId() uint64 {
 func (x *Backing) GetIsIncarnationStarted() bool {
 	if x != nil {
 		return x.IsIncarnationStarted
+	}
+	return false
+}
+
+func (x *Backing) GetResumesAtStart() bool {
+	if x != nil {
+		return x.ResumesAtStart
 	}
 	return false
 }
@@ -751,7 +760,7 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xfa\x03\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\xa4\x04\n" +
 	"\aBacking\x12'\n" +
 	"\x05vault\x18\x01 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x125\n" +
 	"\n" +
@@ -766,7 +775,8 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\foverpayments\x18\t \x03(\v2\x12.cervane.v1.PayoutR\foverpayments\x12%\n" +
 	"\x0eincarnation_id\x18\n" +
 	" \x01(\x04R\rincarnationId\x124\n" +
-	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\"s\n" +
+	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\x12(\n" +
+	"\x10resumes_at_start\x18\f \x01(\bR\x0eresumesAtStart\"s\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +

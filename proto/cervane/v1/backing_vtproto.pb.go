@@ -183,6 +183,16 @@ func (m *Backing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumesAtStart {
+		i--
+		if m.ResumesAtStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsIncarnationStarted {
 		i--
 		if m.IsIncarnationStarted {
@@ -759,6 +769,9 @@ func (m *Backing) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncarnationId))
 	}
 	if m.IsIncarnationStarted {
+		n += 2
+	}
+	if m.ResumesAtStart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1585,6 +1598,26 @@ func (m *Backing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncarnationStarted = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesAtStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesAtStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

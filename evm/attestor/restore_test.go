@@ -1,0 +1,111 @@
+package attestor_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// createBackup returns a function that replaces the cluster with one that is restored from the backup.
+func (f *fixture) createBackup() (restore func()) {
+	t, directory := f.t, filepath.Join(f.t.TempDir(), "backup")
+	require.NoError(t, apitest.GetError(recovery.CreateBackup(t.Context(), f.Access, directory, clustertest.WaitTimeout)))
+	return func() {
+		f.Kill()
+		backup, err := recovery.Open(t.Context(), recovery.Source{Location: objectstore.Location{Address: directory}, WorkDirectory: t.TempDir()})
+		require.NoError(t, err)
+		state, err := backup.FindState(time.Time{})
+		require.NoError(t, err)
+		restoredDirectory := filepath.Join(t.TempDir(), "restored")
+		require.NoError(t, apitest.GetError(backup.Restore(t.Context(), state, restoredDirectory, cluster.Deployment{})))
+		f.Cluster = clustertest.StartInDirectory(t, restoredDirectory, append([]string{"ledger_count=2"}, apitest.SingleProcessGroups...)...)
+		f.Operator = f.NewOperatorClient()
+	}
+}
+
+func (f *fixture) resumeLedger(requestID string) error {
+	return apitest.GetError(f.Operator.PauseLedger(f.t.Context(), &pb.PauseLedgerRequest{Ledger: 1, RequestId: requestID}))
+}
+
+// losePayouts lets alice withdraw 60 of 100, and the new member carol all of her 5, to recipient. More events than one
+// report holds precede those payouts.
+func (f *fixture) losePayouts(recipient string) {
+	stopFirst, stopSecond := f.startAttestor(0), f.startAttestor(1)
+	f.AddMembers(f.t, "carol")
+	f.chain.SendDeposit("alice", 100)
+	f.chain.SendDeposit("carol", 5)
+	for index := range swap.MaxAttestedEvents {
+		if f.chain.SendDeposit("bob", 1); index%operationsPerRound == 0 {
+			f.chain.MineBlock()
+		}
+	}
+	f.mineUntil(func() error { return errors.Join(f.checkBalance("bob", swap.MaxAttestedEvents), f.checkDrained()) })
+	require.NoError(f.t, errors.Join(f.requestWithdrawal("alice", "lost", recipient, 60), f.requestWithdrawal("carol", "lost", recipient, 5)))
+	f.mineUntil(f.checkDrained)
+	stopFirst()
+	stopSecond()
+}
+
+func TestRestoredLedgerPaysNothingTwice(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ hasBinding, isResumedFirst bool }{
+		"backup after the binding":   {hasBinding: true},
+		"backup before the binding":  {},
+		"resumed before the binding": {isResumedFirst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startUnboundFixture(t, apitest.SingleProcessGroups...)
+			recipient, other := f.chain.NewAddress(), f.chain.NewAddress()
+			if testCase.hasBinding {
+				require.NoError(t, f.bindVault(1))
+			}
+			restore := f.createBackup()
+			require.NoError(t, f.bindVault(1))
+			f.losePayouts(recipient)
+			restore()
+			if testCase.isResumedFirst {
+				require.NoError(t, f.resumeLedger("before the binding"))
+			}
+			api := f.NewClientWithoutRetries(t)
+			f.Operator, api = api, f.Operator
+			clustertest.WaitUntil(t, func() error { return f.bindVault(1) })
+
+			// One step of each attestor applies the first report, which has the deposits without the payouts.
+			require.NoError(t, errors.Join(runStep(t, f.newAttestor(0)), runStep(t, f.newAttestor(1)), f.checkBalance("alice", 100)))
+			apitest.ExpectError(t, f.requestWithdrawal("alice", "twice", other, 100), pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
+			apitest.ExpectError(t, f.resumeLedger("before the incarnation"), apierror.InvalidArgument, "cannot resume yet")
+			f.Operator = api
+			f.startAttestor(0)
+			f.startAttestor(2)
+			f.mineUntil(func() error {
+				expected := fmt.Sprintf("address=%s has received 65, but the ledger has ordered 0", recipient)
+				if violations := f.listViolations(); len(violations) == 0 || violations[0] != expected {
+					return fmt.Errorf("violations=%q, expected %q", violations, expected)
+				}
+				return nil
+			})
+			apitest.ExpectError(t, f.resumeLedger("before the repetition"), apierror.InvalidArgument, recipient)
+			require.NoError(t, errors.Join(f.requestWithdrawal("alice", "lost", recipient, 60), f.requestWithdrawal("carol", "lost", recipient, 5)))
+			require.NoError(t, errors.Join(f.resumeLedger("last"), f.requestWithdrawal("alice", "rest", other, 40)))
+			f.mineUntil(f.checkDrained)
+			if first, second, violations := f.chain.ReadBalance(recipient), f.chain.ReadBalance(other), f.listViolations(); first != 65 ||
+				second != 40 || len(violations) > 0 {
+				t.Errorf("balances=%d and %d with violations=%q, expected 65 and 40", first, second, violations)
+			}
+			f.RequireAudit(t)
+		})
+	}
+}
