@@ -71,7 +71,6 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, ig
 	if err != nil {
 		return nil, err
 	}
-	// A suspension would keep the legs that preceded it from being completed.
 	if report.RestoredControls, err = c.restoreControls(ctx, settings); err != nil {
 		return nil, err
 	}

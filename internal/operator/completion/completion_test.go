@@ -348,6 +348,27 @@ func TestLostRestrictionsForAllLedgersAreRestoredOnce(t *testing.T) {
 	expectSuspended(nil, map[string]bool{"alice": false})
 }
 
+func TestRestoredSuspensionDoesNotBlockALaterRun(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.depositFunds(2, "bob", amount)
+	f.loseWrites([]string{"ledger-1"}, func() {
+		f.depositFunds(1, "alice", amount)
+		f.settleCycle(f.postRing("before-suspension", []uint32{1, 2}, "alice", "bob"))
+		_, err := f.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{RequestId: "default", Participant: "alice", Suspended: new(true)})
+		require.NoError(t, err)
+	})
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); err == nil || len(report.RestoredControls) != 1 {
+		t.Fatalf("report=%+v and err=%v, expected a leg without funds and a restored suspension", report, err)
+	}
+	f.depositFunds(1, "alice", amount)
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); err != nil || len(report.MissingLegs) > 0 {
+		t.Fatalf("report=%+v and err=%v, expected no missing leg", report, err)
+	}
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
+}
+
 // No group knows that frank, and not another debtor and creditor of the two, was between erin and grace in a found cycle.
 func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
 	t.Parallel()

@@ -14,7 +14,7 @@ type Cause string
 
 // The debts of a missing leg are open, as far as the ledger has them, so it can still be paid like any other debt.
 const (
-	// CauseFunds: the payer of a leg of the cycle on this ledger lacks the funds, or its escrow cap is too low.
+	// CauseFunds: the payer of a leg of the cycle on this ledger lacks the funds.
 	CauseFunds Cause = "INSUFFICIENT_FUNDS"
 	// CauseDebt: a debt of such a leg is closed, held, not due, or too small.
 	CauseDebt Cause = "DEBT_NOT_PAYABLE"
@@ -23,8 +23,6 @@ const (
 	CauseLostDebt Cause = "DEBT_LOST"
 	// CauseUnknownParty: a shard has lost a found cycle too, and no group knows the member between two lost legs.
 	CauseUnknownParty Cause = "PARTY_UNKNOWN"
-	// CauseSuspension: a party of such a leg is suspended.
-	CauseSuspension Cause = "SUSPENDED"
 	// CauseClosedDay: the ledger has closed the cycle's business day since.
 	CauseClosedDay Cause = "DAY_CLOSED"
 	// CauseNoClaim: no other ledger has a claim of the cycle, so nobody has paid or been paid.
@@ -151,8 +149,6 @@ func (c *lostCycle) getCause() Cause {
 		return CauseLostDebt
 	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
 		return CauseDebt
-	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED:
-		return CauseSuspension
 	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED:
 		return CauseClosedDay
 	}

@@ -72,7 +72,7 @@ func (l *Ledger) restoreDebt(post *pb.PostCommand) *pb.LedgerResult {
 	}
 
 	l.invalidateProbes(hashPostKey(&write.Key))
-	if rejection := l.addObligation(write, l.accounts.FindNumber(post.Debtor)); rejection != nil {
+	if rejection := l.addObligation(write, l.accounts.FindNumber(post.Debtor), true); rejection != nil {
 		return rejection
 	}
 	l.history.PutID(getRestoredDebtKey(&write.Post), machine.IDRecord{Digest: uint64(post.Amount)})
@@ -227,7 +227,8 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 		if added.Payer == compact.None || len(allocations) > 0 && !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
-		if reason := l.checkFundsAndDebts(state, added, 0, 0); reason != noRefusal {
+		// The leg has passed the controls of its own time. A later suspension or cap must not leave its cycle split.
+		if reason := l.checkCoverage(state, added, 0, 0, 0); reason != noRefusal {
 			return reason
 		}
 	}

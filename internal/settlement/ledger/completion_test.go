@@ -184,3 +184,22 @@ func TestRepeatedPostOfARestoredDebtOpensItsUnpaidPart(t *testing.T) {
 		})
 	}
 }
+
+func TestLostLegIgnoresLaterControls(t *testing.T) {
+	t.Parallel()
+	for name, control := range map[string]*pb.ConfigureAccountCommand{
+		"suspended payer": {Participant: "alice", Suspended: new(true)},
+		"suspended payee": {Participant: "bob", Suspended: new(true)},
+		"escrow cap":      {Participant: "alice", EscrowCap: new(int64(1))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFundedFixture(t)
+			f.acceptLoss(firstTimeoutMS)
+			control.RequestId = "control"
+			f.requireAccepted(control)
+			f.expectCompletion(buildRestoreDebt("alice", "lost", "bob", 30), unrefused, false)
+			f.expectCompletion(buildLostLegs(buildLastLeg("s", "lost", 30)), unrefused, false)
+			f.expectFunds("bob", 30, 0, 0)
+		})
+	}
+}

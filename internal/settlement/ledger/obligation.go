@@ -83,7 +83,7 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 	if gatewayRejection != nil {
 		return l.recordRejectedPost(key, post, &pb.LedgerResult{Error: gatewayRejection})
 	}
-	if rejection := l.addObligation(write, debtor); rejection != nil {
+	if rejection := l.addObligation(write, debtor, false); rejection != nil {
 		return l.recordRejectedPost(key, post, rejection)
 	}
 	return accepted
@@ -107,8 +107,8 @@ func compareOpenPost(ledgerID uint32, post *wire.Post, open *debts.Obligation, t
 }
 
 // addObligation opens the obligation of a valid post with a new ID, or returns a rejection.
-// debtor is compact.None if it has no account.
-func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *pb.LedgerResult) {
+// debtor is compact.None if it has no account. A restored debt has passed its debtor's suspension and limits before.
+func (l *Ledger) addObligation(write *preparedWrite, debtor int32, isRestored bool) (rejection *pb.LedgerResult) {
 	post, creditor := &write.Post, write.Parties[debts.SideCreditor]
 	if l.isRetired() {
 		return l.checkNotRetired()
@@ -121,7 +121,7 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 	}
 	if debtor == compact.None {
 		debtor, rejection = l.openAccount(post.Debtor)
-	} else {
+	} else if !isRestored {
 		rejection = l.rejectNewDebt(post, debtor)
 	}
 	if rejection != nil {

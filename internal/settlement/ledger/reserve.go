@@ -136,16 +136,22 @@ func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash in
 
 // checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg, which leaves keptCash to its payer.
 func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmarkedCash, keptCash int64) pb.RefusalReason {
-	payer, cash := l.accounts.GetAccount(target.Payer), target.GetCash(state)
+	payer := l.accounts.GetAccount(target.Payer)
 	if payer.IsSuspended() || l.accounts.GetAccount(target.Payee).IsSuspended() {
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
+	return l.checkCoverage(state, target, earmarkedCash, keptCash, payer.GetEscrowCap())
+}
+
+// checkCoverage is checkFundsAndDebts without the parties' controls, except escrowCap unless that is 0.
+func (l *Ledger) checkCoverage(state *swaps.Swap, target *swaps.Leg, earmarkedCash, keptCash, escrowCap int64) pb.RefusalReason {
+	payer, cash := l.accounts.GetAccount(target.Payer), target.GetCash(state)
 	debtReason := l.checkDebts(target, state.Amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
 	ceiling, laterFunds := payer.GetBalance()+payer.GetEscrowed(), l.getLaterFunds(target.Payer, state.BusinessDate)
 	available := payer.GetBalance() - payer.GetReserved() - max(laterFunds, keptCash)
-	if payer.GetEscrowCap() > 0 {
-		available = min(available, payer.GetEscrowCap()-payer.GetReserved()-payer.GetEscrowed())
+	if escrowCap > 0 {
+		available = min(available, escrowCap-payer.GetReserved()-payer.GetEscrowed())
 	}
 	switch {
 	case debtReason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
@@ -154,7 +160,7 @@ func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmar
 		return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
 	case cash > 0 && cash > ceiling-laterFunds:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case payer.GetEscrowCap() > 0 && cash > payer.GetEscrowCap():
+	case escrowCap > 0 && cash > escrowCap:
 		return pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP
 	case cash > 0 && cash+earmarkedCash > available:
 		return pb.RefusalReason_REFUSAL_REASON_CONTENTION
