@@ -279,7 +279,7 @@ var exemptKinds = map[string][]string{
 	},
 	"it needs two ledgers; the tests of gateway/moves, gateway/trades and the ledger repeat it": {
 		"MoveFunds", "PostTrade", "CancelTrade", "Write.post_trade", "Write.cancel_trade",
-		"LedgerCommand.post_trade", "LedgerCommand.cancel_trade", "LedgerCommand.lease_job",
+		"LedgerCommand.post_trade", "LedgerCommand.cancel_trade", "LedgerCommand.lease_job", "LedgerCommand.note_retirement",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},

@@ -66,3 +66,42 @@ func checkLostCashLegs(t *testing.T, ledger uint32, groups ...string) {
 		t.Errorf("violations=%q, expected none", violations)
 	}
 }
+
+// The state also follows the failure of a gateway between a retirement and its notes, or posts between its check and them.
+func TestTradeThatARetirementHasMissedIsCancelled(t *testing.T) {
+	t.Parallel()
+	for name, isMatched := range map[string]bool{"by the sweep": true, "by a repeated retirement": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+			f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+			retireLedger := func() {
+				require.NoError(t, apitest.GetError(f.api.RetireLedger(t.Context(), &pb.RetireLedgerRequest{Ledger: 2})))
+			}
+			postTrade := func(party, counterparty string, payLedger, receiveLedger uint32) {
+				require.NoError(t, apitest.GetError(f.api.PostTrade(t.Context(), &pb.PostTradeRequest{
+					Id: "fx", Party: party, Counterparty: counterparty, PayLedger: payLedger, PayAmount: 1, ReceiveLedger: receiveLedger, ReceiveAmount: 1,
+				})))
+			}
+			f.depositFunds(1, "alice", amount)
+			f.depositFunds(1, "bob", amount)
+			f.loseWrites([]string{"ledger-1"}, retireLedger)
+			require.NoError(t, apitest.GetError(completion.CompleteLegs(t.Context(), f.Access, 1, false)))
+			if postTrade("alice", "bob", 1, 2); isMatched {
+				postTrade("bob", "alice", 2, 1)
+			} else {
+				retireLedger()
+			}
+			clustertest.WaitUntil(t, func() error {
+				trade, err := f.api.GetTrade(t.Context(), &pb.TradeKey{Ledger: 1, Party: "alice", Counterparty: "bob", Id: "fx"})
+				if trade.GetState() != pb.TradeCancelled {
+					return fmt.Errorf("trade={%v} and error=%w, expected it to be cancelled", trade, err)
+				}
+				return nil
+			})
+			if _, violations := f.runAudit(); len(violations) > 0 {
+				t.Errorf("violations=%q, expected none", violations)
+			}
+		})
+	}
+}

@@ -124,7 +124,7 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 		return nil
 	case *pb.Write_Post:
 		if write.GetPost().GetUrgent() {
-			return c.authorizeUrgentPost()
+			return c.authorizePayingPost("PostObligation", "urgent=true pays the debt at once")
 		}
 		// The hot path needs no table.
 		if method = "PostObligation"; c.Claims.GetPermissions()&permissionPost != 0 {
@@ -139,7 +139,7 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 	case *pb.Write_Confirm:
 		method = "ConfirmObligation"
 	case *pb.Write_PostTrade:
-		method = "PostTrade"
+		return c.authorizePayingPost("PostTrade", "a trade pays its counterparty as soon as it is matched")
 	case *pb.Write_CancelTrade:
 		method = "CancelTrade"
 	case *pb.Write_Settings:
@@ -164,13 +164,13 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 	return c.AuthorizeMethod(method)
 }
 
-// authorizeUrgentPost also requires the permission to pay, because the ledger pays such a debt at once.
-func (c *Caller) authorizeUrgentPost() *pb.Error {
-	if err := c.AuthorizeMethod("PostObligation"); err != nil {
+// authorizePayingPost requires the permission of method, and for reason also the permission to pay.
+func (c *Caller) authorizePayingPost(method, reason string) *pb.Error {
+	if err := c.AuthorizeMethod(method); err != nil {
 		return err
 	}
 	if err := c.AuthorizeMethod("PayObligation"); err != nil {
-		return pb.NewError(err.Code, "urgent=true pays the debt at once, and %s", err.Message)
+		return pb.NewError(err.Code, "%s, and %s", reason, err.Message)
 	}
 	return nil
 }

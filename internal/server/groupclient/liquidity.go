@@ -21,3 +21,8 @@ func (l *Ledger) ReadLiquidity(ctx context.Context, query *pb.LiquidityQuery) (*
 	}
 	return result, err
 }
+
+// NoteRetirement makes the ledger end and refuse the trades with a side on the retired ledger with number. It is idempotent.
+func (l *Ledger) NoteRetirement(ctx context.Context, number uint32) *pb.Error {
+	return l.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_NoteRetirement{NoteRetirement: number}}).Error
+}

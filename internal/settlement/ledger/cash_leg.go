@@ -31,6 +31,8 @@ type cashLegState struct {
 	leases            map[string]*pb.JobLease
 	trades            *trades.Table
 	lastTradeSequence uint64
+	// retiredLedgers is that of pb.CashLegState. It is replaced, never modified.
+	retiredLedgers []uint32
 }
 
 func newCashLegState() cashLegState {
@@ -141,6 +143,7 @@ func (l *Ledger) leaseJob(command *pb.JobLease) *pb.LedgerResult {
 // captureCashLegs returns a function that encodes the present state, or returns nil if that is empty.
 func (l *Ledger) captureCashLegs() func() *pb.CashLegState {
 	state, view := &pb.CashLegState{LastTradeSequence: l.cashLegs.lastTradeSequence}, l.cashLegs.trades.CaptureView()
+	state.RetiredLedgers = l.cashLegs.retiredLedgers
 	for _, number := range slices.Sorted(maps.Keys(l.cashLegs.providerUses)) {
 		use := l.cashLegs.providerUses[number]
 		state.Providers = append(state.Providers,
@@ -159,7 +162,7 @@ func (l *Ledger) captureCashLegs() func() *pb.CashLegState {
 
 // loadCashLegs follows the loading of the accounts. state may be nil.
 func (l *Ledger) loadCashLegs(state *pb.CashLegState) {
-	l.cashLegs.lastTradeSequence = state.GetLastTradeSequence()
+	l.cashLegs.lastTradeSequence, l.cashLegs.retiredLedgers = state.GetLastTradeSequence(), state.GetRetiredLedgers()
 	for number := range int32(l.accounts.GetCount()) {
 		l.cashLegs.countAccount(l.accounts.GetSettings(number), 1)
 	}

@@ -335,3 +335,33 @@ func TestOperatorsTradeAwaitsApproval(t *testing.T) {
 	f.expectTrade(pb.TradeMatched, 0)
 	f.asOperator("olga").expectWrite(buildTradePost("bob"), codeSuccess)
 }
+
+func TestNotedRetirementEndsAndRefusesTrades(t *testing.T) {
+	t.Parallel()
+	buildNote := func(ledger uint32) *pb.LedgerCommand {
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_NoteRetirement{NoteRetirement: ledger}}
+	}
+	f := newMatchedFixture(t)
+	f.expectCode(buildNote(1), codeInvalid)
+	f.requireAccepted(buildNote(3))
+	f.expectTrade(pb.TradeMatched, 0)
+	f.expectReason(buildSlices("in flight", 0, 1, 33, 10), unrefused)
+	f.requireAccepted(buildNote(2))
+	f.expectTrade(pb.TradeMatched, 0)
+	f.requireAccepted(buildClaim("in flight"))
+	f.expectTrade(pb.TradeCancelled, 1)
+	f.requireStableSnapshot()
+	f.requireAccepted(buildTradePost("alice"))
+	later := buildTradePost("alice")
+	later.GetPostTrade().Id = "later"
+	f.expectCode(later, pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER)
+
+	// A lost leg may have settled the trade.
+	f = newMatchedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildNote(2))
+	f.expectTrade(pb.TradeMatched, 0)
+	f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+	f.requireAccepted(buildNote(2))
+	f.expectTrade(pb.TradeCancelled, 0)
+}

@@ -313,7 +313,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
 			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
-	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob:
+	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_NoteRetirement:
 		return l.applyCashLegCommand(command)
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.configureUnlessChanged(command)

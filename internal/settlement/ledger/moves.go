@@ -121,7 +121,7 @@ func (l *Ledger) readLiquidity(query *pb.LiquidityQuery, result *pb.LedgerQueryR
 		AlwaysAccountCount: uint32(state.alwaysCount), AutomaticAccountCount: uint32(state.automaticCount),
 		MatchedTradeCount: uint64(matchedCount), UnmatchedTradeCount: uint64(openCount - matchedCount),
 		HasOpenLegs: l.totals.legCounts[pb.LegReserved]+l.totals.legCounts[pb.LegLocked] > 0,
-		ChangedAtMs: l.journal.GetLastTimeMS(), LastSequence: l.debts.GetLastSequence(),
+		ChangedAtMs: l.journal.GetLastTimeMS(), LastSequence: l.debts.GetLastSequence(), IsRetired: l.isRetired(),
 	}
 	result.Liquidity, result.Version = liquidity, uint32(l.version)
 	if len(query.Participants) > 0 {

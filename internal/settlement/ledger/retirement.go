@@ -2,11 +2,15 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,7 +27,42 @@ func (l *Ledger) checkNotRetired() *pb.LedgerResult {
 	if !l.isRetired() {
 		return nil
 	}
-	return newRejection(pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=%d is retired", l.config.ID)
+	return rejectRetired(l.config.ID)
+}
+
+// checkSecondLedger returns the rejection of a trade whose second side is on the ledger with number, if that is retired.
+func (l *Ledger) checkSecondLedger(number uint32) *pb.LedgerResult {
+	if !slices.Contains(l.cashLegs.retiredLedgers, number) {
+		return nil
+	}
+	return rejectRetired(number)
+}
+
+func rejectRetired(number uint32) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=%d is retired", number)
+}
+
+// noteRetirement cancels the open trades with a side on the ledger with number, which can never settle. It is idempotent.
+// While trades cannot change, it leaves them to a later note.
+func (l *Ledger) noteRetirement(number uint32) *pb.LedgerResult {
+	if number <= l.config.ID || number > wire.MaxLedgers {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"note_retirement=%d, expected %d to %d", number, l.config.ID+1, wire.MaxLedgers)
+	}
+	if index, isNoted := slices.BinarySearch(l.cashLegs.retiredLedgers, number); !isNoted {
+		l.cashLegs.retiredLedgers = slices.Insert(slices.Clone(l.cashLegs.retiredLedgers), index, number)
+	}
+	if l.checkTradesChangeable() != nil {
+		return accepted
+	}
+	for existing := range l.cashLegs.trades.CaptureView().ListTrades(0) {
+		if existing.Second.Ledger == number && !existing.IsCancelling() {
+			trade := proto.CloneOf(existing)
+			trade.First.CancelRequested, trade.Second.CancelRequested = true, true
+			l.updateTrade(trade)
+		}
+	}
+	return accepted
 }
 
 // retireLedger is idempotent, so it needs no request ID.

@@ -44,7 +44,7 @@ func computeTradeDigest(trade *pb.Trade) uint64 {
 	})
 }
 
-// applyCashLegCommand executes a post_trade, a cancel_trade or a lease_job.
+// applyCashLegCommand executes a post_trade, a cancel_trade, a lease_job or a note_retirement.
 func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	if l.version < machine.VersionCashLegs {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
@@ -52,14 +52,21 @@ func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult
 	if lease := command.GetLeaseJob(); lease != nil {
 		return l.leaseJob(lease)
 	}
-	// A lost leg may have settled the trade.
-	if rejection := cmp.Or(l.checkCompleted(""), l.checkPaymentsAllowed()); rejection != nil {
+	if note, isNote := command.Kind.(*pb.LedgerCommand_NoteRetirement); isNote {
+		return l.noteRetirement(note.NoteRetirement)
+	}
+	if rejection := l.checkTradesChangeable(); rejection != nil {
 		return rejection
 	}
 	if request := command.GetCancelTrade(); request != nil {
 		return l.applyOnce(request.Key.GetParty(), request.RequestId, command, func() *pb.LedgerResult { return l.cancelTrade(request) })
 	}
 	return l.postTrade(command.GetPostTrade(), command.Rejection)
+}
+
+// checkTradesChangeable returns a rejection while a lost leg may have settled any trade.
+func (l *Ledger) checkTradesChangeable() *pb.LedgerResult {
+	return cmp.Or(l.checkCompleted(""), l.checkPaymentsAllowed())
 }
 
 // postTrade takes pb.LedgerCommand.rejection, which does not apply to a repetition.
@@ -123,7 +130,7 @@ func (l *Ledger) admitTrade(request *pb.PostTradeRequest, digest uint64, gateway
 		result.Duplicate = true
 		return result
 	}
-	rejection := l.checkNotRetired()
+	rejection := cmp.Or(l.checkNotRetired(), l.checkSecondLedger(max(request.PayLedger, request.ReceiveLedger)))
 	switch openCount, _ := l.cashLegs.trades.GetCounts(); {
 	case gatewayRejection != nil:
 		rejection = &pb.LedgerResult{Error: gatewayRejection}

@@ -163,6 +163,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_PostTrade
 	//	*LedgerCommand_CancelTrade
 	//	*LedgerCommand_LeaseJob
+	//	*LedgerCommand_NoteRetirement
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
@@ -356,6 +357,15 @@ func (x *LedgerCommand) GetLeaseJob() *JobLease {
 		}
 	}
 	return nil
+}
+
+func (x *LedgerCommand) GetNoteRetirement() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_NoteRetirement); ok {
+			return x.NoteRetirement
+		}
+	}
+	return 0
 }
 
 func (x *LedgerCommand) GetDecideWithdrawal() *DecideWithdrawalRequest {
@@ -631,6 +641,11 @@ type LedgerCommand_LeaseJob struct {
 	LeaseJob *JobLease `protobuf:"bytes,262,opt,name=lease_job,json=leaseJob,proto3,oneof"`
 }
 
+type LedgerCommand_NoteRetirement struct {
+	// The number of a retired ledger, on which no trade can have a side from then on.
+	NoteRetirement uint32 `protobuf:"varint,263,opt,name=note_retirement,json=noteRetirement,proto3,oneof"`
+}
+
 type LedgerCommand_DecideWithdrawal struct {
 	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,250,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
 }
@@ -756,6 +771,8 @@ func (*LedgerCommand_PostTrade) isLedgerCommand_Kind() {}
 func (*LedgerCommand_CancelTrade) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_LeaseJob) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_NoteRetirement) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 
@@ -6416,7 +6433,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xbe\x13\n" +
+	"writeCount\"\xea\x13\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6433,7 +6450,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"post_trade\x18\x84\x02 \x01(\v2\x1c.cervane.v1.PostTradeRequestH\x00R\tpostTrade\x12D\n" +
 	"\fcancel_trade\x18\x85\x02 \x01(\v2\x1e.cervane.v1.CancelTradeRequestH\x00R\vcancelTrade\x124\n" +
-	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12S\n" +
+	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12*\n" +
+	"\x0fnote_retirement\x18\x87\x02 \x01(\rH\x00R\x0enoteRetirement\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
 	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12>\n" +
@@ -7249,6 +7267,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_PostTrade)(nil),
 		(*LedgerCommand_CancelTrade)(nil),
 		(*LedgerCommand_LeaseJob)(nil),
+		(*LedgerCommand_NoteRetirement)(nil),
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),

@@ -870,6 +870,20 @@ func (m *LedgerCommand_LeaseJob) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LedgerCommand_NoteRetirement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LedgerCommand_NoteRetirement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoteRetirement))
+	i--
+	dAtA[i] = 0x10
+	i--
+	dAtA[i] = 0xb8
+	return len(dAtA) - i, nil
+}
 func (m *LedgerCommand_UpdateSettings) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6735,6 +6749,15 @@ func (m *LedgerCommand_LeaseJob) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LedgerCommand_NoteRetirement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.NoteRetirement))
+	return n
+}
 func (m *LedgerCommand_UpdateSettings) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10749,6 +10772,26 @@ func (m *LedgerCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &LedgerCommand_LeaseJob{LeaseJob: v}
 			}
 			iNdEx = postIndex
+		case 263:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteRetirement", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &LedgerCommand_NoteRetirement{NoteRetirement: v}
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UpdateSettings", wireType)

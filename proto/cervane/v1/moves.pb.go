@@ -449,6 +449,7 @@ type LiquidityResult struct {
 	Funds         []int64         `protobuf:"varint,10,rep,packed,name=funds,proto3" json:"funds,omitempty"`
 	Positions     []*CashPosition `protobuf:"bytes,11,rep,name=positions,proto3" json:"positions,omitempty"`
 	HasOpenLegs   bool            `protobuf:"varint,12,opt,name=has_open_legs,json=hasOpenLegs,proto3" json:"has_open_legs,omitempty"`
+	IsRetired     bool            `protobuf:"varint,13,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *LiquidityResult) GetPositions() []*CashPosition {
 func (x *LiquidityResult) GetHasOpenLegs() bool {
 	if x != nil {
 		return x.HasOpenLegs
+	}
+	return false
+}
+
+func (x *LiquidityResult) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
 	}
 	return false
 }
@@ -706,8 +714,10 @@ type CashLegState struct {
 	Leases            []*JobLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	LastTradeSequence uint64      `protobuf:"varint,3,opt,name=last_trade_sequence,json=lastTradeSequence,proto3" json:"last_trade_sequence,omitempty"`
 	Trades            []*Trade    `protobuf:"bytes,4,rep,name=trades,proto3" json:"trades,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of LedgerCommand.note_retirement, in ascending order.
+	RetiredLedgers []uint32 `protobuf:"varint,5,rep,packed,name=retired_ledgers,json=retiredLedgers,proto3" json:"retired_ledgers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CashLegState) Reset() {
@@ -768,6 +778,13 @@ func (x *CashLegState) GetTrades() []*Trade {
 	return nil
 }
 
+func (x *CashLegState) GetRetiredLedgers() []uint32 {
+	if x != nil {
+		return x.RetiredLedgers
+	}
+	return nil
+}
+
 var File_cervane_v1_moves_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_moves_proto_rawDesc = "" +
@@ -804,7 +821,7 @@ const file_cervane_v1_moves_proto_rawDesc = "" +
 	"\x0flists_positions\x18\x02 \x01(\bR\x0elistsPositions\x12\x1d\n" +
 	"\n" +
 	"close_date\x18\x03 \x01(\rR\tcloseDate\x12!\n" +
-	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\x90\x04\n" +
+	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\xaf\x04\n" +
 	"\x0fLiquidityResult\x12!\n" +
 	"\faccepts_legs\x18\x01 \x01(\bR\vacceptsLegs\x12\x1d\n" +
 	"\n" +
@@ -819,7 +836,9 @@ const file_cervane_v1_moves_proto_rawDesc = "" +
 	"\x05funds\x18\n" +
 	" \x03(\x03R\x05funds\x126\n" +
 	"\tpositions\x18\v \x03(\v2\x18.cervane.v1.CashPositionR\tpositions\x12\"\n" +
-	"\rhas_open_legs\x18\f \x01(\bR\vhasOpenLegs\"\x80\x01\n" +
+	"\rhas_open_legs\x18\f \x01(\bR\vhasOpenLegs\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\r \x01(\bR\tisRetired\"\x80\x01\n" +
 	"\fCashPosition\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05funds\x18\x02 \x01(\x03R\x05funds\x12\x18\n" +
@@ -830,12 +849,13 @@ const file_cervane_v1_moves_proto_rawDesc = "" +
 	"\bJobLease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xcb\x01\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xf4\x01\n" +
 	"\fCashLegState\x122\n" +
 	"\tproviders\x18\x01 \x03(\v2\x14.cervane.v1.ProviderR\tproviders\x12,\n" +
 	"\x06leases\x18\x02 \x03(\v2\x14.cervane.v1.JobLeaseR\x06leases\x12.\n" +
 	"\x13last_trade_sequence\x18\x03 \x01(\x04R\x11lastTradeSequence\x12)\n" +
-	"\x06trades\x18\x04 \x03(\v2\x11.cervane.v1.TradeR\x06tradesB\x9c\x01\n" +
+	"\x06trades\x18\x04 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12'\n" +
+	"\x0fretired_ledgers\x18\x05 \x03(\rR\x0eretiredLedgersB\x9c\x01\n" +
 	"\x0ecom.cervane.v1B\n" +
 	"MovesProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +

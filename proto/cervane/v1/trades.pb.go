@@ -91,7 +91,7 @@ type TradeSide struct {
 	Paid int64 `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
 	// True once the payer has posted the trade.
 	IsPosted bool `protobuf:"varint,5,opt,name=is_posted,json=isPosted,proto3" json:"is_posted,omitempty"`
-	// True while the payer asks for the cancellation, which takes effect when both do.
+	// True while the payer asks for the cancellation, which takes effect when both do. The retirement of a ledger sets both.
 	CancelRequested bool `protobuf:"varint,6,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

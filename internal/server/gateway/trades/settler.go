@@ -170,6 +170,10 @@ func (s *settler) readFunds(ctx context.Context, trades []*pb.Trade, funds funds
 		return result.GetLiquidity()
 	}) {
 		ledger := ledgers[index]
+		if answer.GetIsRetired() {
+			// The retirement has missed these trades. After an error, the next sweep tries again.
+			_ = s.ledger.NoteRetirement(ctx, ledger)
+		}
 		if !answer.GetAcceptsLegs() {
 			funds[ledger] = nil
 			continue

@@ -125,3 +125,32 @@ func TestSlicesSurviveFailover(t *testing.T) {
 	m.WaitForBalances(t, "bob", 759, 0)
 	m.RequireAudit(t)
 }
+
+func TestTradeWithARetiredLedgerIsRefused(t *testing.T) {
+	t.Parallel()
+	m := startMarket(t, apitest.SingleProcessGroups...)
+	require.NoError(t, apitest.GetError(m.Operator.RetireLedger(t.Context(), &pb.RetireLedgerRequest{Ledger: 2})))
+	_, err := m.alice.PostTrade(t.Context(), &pb.PostTradeRequest{
+		Id: "fx", Counterparty: "bob", PayLedger: 1, PayAmount: 1, ReceiveLedger: 2, ReceiveAmount: 1,
+	})
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=2 is retired")
+}
+
+func TestTradeNeedsThePermissionsToPostAndToPay(t *testing.T) {
+	t.Parallel()
+	m := startMarket(t, apitest.SingleProcessGroups...)
+	post := &pb.PostTradeRequest{Id: "fx", Counterparty: "bob", PayLedger: 1, PayAmount: 1000, ReceiveLedger: 2, ReceiveAmount: 1}
+	batch := &pb.WriteBatchRequest{Writes: []*pb.Write{{Kind: &pb.Write_PostTrade{PostTrade: post}}}}
+	newClient := func(permissions ...string) *client.Client {
+		request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice", Permissions: permissions}
+		return m.Operator.WithToken(m.IssueThroughGateway(t, request).Token)
+	}
+	for permission, missing := range map[string]string{"post": "funds", "funds": "post"} {
+		apitest.ExpectError(t, apitest.GetError(newClient(permission).PostTrade(t.Context(), post)), apierror.PermissionDenied, "permissions="+missing)
+		apitest.ExpectError(t, apitest.GetError(newClient(permission).WriteBatch(t.Context(), batch)), apierror.PermissionDenied, "permissions="+missing)
+	}
+	require.NoError(t, apitest.GetError(newClient("post", "funds").PostTrade(t.Context(), post)))
+	if trade := m.cancelTrade(newClient("post"), "bob", "fx"); trade.State != pb.TradeCancelled {
+		t.Fatalf("trade={%v}, expected the permission post to cancel it", trade)
+	}
+}
