@@ -57,7 +57,7 @@ func (l *modelLedger) addObligation(added posting) int64 {
 }
 
 func (l *modelLedger) extendNettable(pair *pairState) (change int64) {
-	for ; pair.nettableCount < swap.MaxAllocations && pair.waiting != compact.None; pair.nettableCount++ {
+	for ; pair.nettableCount < swap.MaxPairAllocations && pair.waiting != compact.None; pair.nettableCount++ {
 		next := l.obligations.Get(pair.waiting)
 		change, pair.waiting = change+next.remainder, next.next
 	}

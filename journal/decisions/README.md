@@ -77,6 +77,7 @@
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Under overload the gateway refuses first](overload.md)
+- [The number of obligations that a leg pays](pair-window.md)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
 - [Permissions and a second operator](permissions-and-approvals.md)

@@ -22,7 +22,7 @@
 - [The latency of a cycle](latency-of-a-cycle.md)
 - [The cost of a leg](leg-cost.md)
 - [An hour at the peak, an idle cluster and half an hour of scarce cash](long-runs.md)
-- [The main job on one machine](main-job-on-one-machine.md) (known issue)
+- [The main job on one machine](main-job-on-one-machine.md)
 - [Cut the maximum circulation by falling thresholds](netting-value.md)
 - [What limits `tiered` next](next-bottlenecks.md)
 - [The PostgreSQL comparison](postgres-comparison.md)

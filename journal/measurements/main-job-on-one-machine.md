@@ -16,7 +16,7 @@ All runs had a virtual machine with 32 cores and 80 GiB of free disk, on a host 
 2. **Ledger 1's apply loop** takes about 6.8 us for a posting at every rate, so it is full near 430,000 postings/s. With workers, under a third of the work should be serial. Whether they start too
    late, or wait for a core, is not established. Time the owner's sleeps in `tasks.Pool.Await` next.
 3. **CPU time**, at 62 to 67 us for a posting. 310,000 discharges/s need about 420,000 postings/s, and no run kept more than about 30 cores busy. The profile is flat: no function has over 5%.
-4. The longest latency grows without bound from about 320,000 postings/s, because a leg pays at most 64 obligations of the busiest pair in each round trip.
+4. The longest latency grew without bound from about 320,000 postings/s, because a leg paid at most 64 obligations of the busiest pair in each round trip. [That limit has risen](../decisions/pair-window.md).
 
 ## Changes
 

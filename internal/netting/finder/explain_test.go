@@ -11,7 +11,7 @@ import (
 func TestExplainClaimsNoCoverForADebtBehindOlderOnes(t *testing.T) {
 	f := newFixture(t, newConfig())
 	var lastID string
-	for range 3 * swap.MaxAllocations {
+	for range 3 * swap.MaxPairAllocations {
 		lastID = f.postFunded(1, "a", "b", 10)
 		f.postFunded(2, "b", "a", 10)
 	}
@@ -25,7 +25,7 @@ func TestExplainClaimsNoCoverForADebtBehindOlderOnes(t *testing.T) {
 		}
 		f.queued = nil
 	}
-	f.expectCleared(2 * 3 * swap.MaxAllocations * 10)
+	f.expectCleared(2 * 3 * swap.MaxPairAllocations * 10)
 }
 
 func TestExplainNamesAHoldOrAValueDateElsewhereInTheCycle(t *testing.T) {

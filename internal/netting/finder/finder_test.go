@@ -159,13 +159,32 @@ func TestLegPaysOldestObligationsFirst(t *testing.T) {
 
 func TestLegIsSplitAtAllocationLimit(t *testing.T) {
 	f := newFixture(t, newConfig())
-	for range 2*swap.MaxAllocations + 1 {
+	for range 2*swap.MaxPairAllocations + 1 {
 		f.postObligation(1, "a", "b", 1)
 	}
 	f.postObligation(1, "b", "a", 1000)
-	f.expectCleared(2 * (2*swap.MaxAllocations + 1))
+	f.expectCleared(2 * (2*swap.MaxPairAllocations + 1))
 	if len(f.settled) != 3 {
 		t.Errorf("%d cycles settled, expected 3", len(f.settled))
+	}
+}
+
+// At 1 million postings/s, the busiest pair of the tiered workload posts about 200 debts in a round trip.
+func TestBusyPairIsNettedAsFastAsItPosts(t *testing.T) {
+	f := newFixture(t, newConfig())
+	for round := range 5 {
+		for range 200 {
+			f.postObligation(1, "a", "b", 1)
+			f.postObligation(1, "b", "a", 1)
+		}
+		f.runStep()
+		for _, submission := range f.queued {
+			f.claimLegs(f.lockLegs(submission, 0))
+		}
+		f.queued = nil
+		if openCount := len(f.getOpenState(1).Obligations); openCount > 0 {
+			t.Errorf("round=%d leaves open_count=%d, expected 0", round, openCount)
+		}
 	}
 }
 

@@ -191,6 +191,8 @@ const (
 	VersionDeferredDebts = 7
 	// VersionFinalLimits: a ledger's limit on accounts or obligations is LIMIT_REACHED, which is final for its attempt.
 	VersionFinalLimits = 7
+	// VersionLargePairLegs: a pair leg pays up to swap.MaxPairAllocations obligations instead of swap.MaxAllocations.
+	VersionLargePairLegs = 7
 )
 
 // Account settings, intraday payments and confirmed debts.

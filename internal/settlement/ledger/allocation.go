@@ -23,12 +23,12 @@ func (l *Ledger) storeAllocations(target *swaps.Leg, collected *debts.Allocation
 	collected.EncodeText(l.swaps.AllocateLegText(&l.prefetcher, target, collected.GetTextLength(), collected.GetCount()))
 }
 
-// parseLeg validates a leg of amount, and appends its allocations, which alias encoded, to list.
-func parseLeg(list *[]debts.NamedAllocation, payer, payee string, encoded wire.Allocations, amount int64) *pb.Error {
+// parseLeg validates a leg of amount with up to maxCount allocations, and appends those, which alias encoded, to list.
+func parseLeg(list *[]debts.NamedAllocation, payer, payee string, encoded wire.Allocations, amount int64, maxCount int) *pb.Error {
 	if err := swap.ValidateParties("payer", payer, "payee", payee); err != nil || len(encoded) == 0 {
 		return err
 	}
-	validator := swap.AllocationValidator{LegAmount: amount}
+	validator := swap.AllocationValidator{LegAmount: amount, MaxCount: maxCount}
 	for id, part := range encoded.Iterate() {
 		if err := validator.AddAllocation(id, part); err != nil {
 			return err
@@ -45,7 +45,7 @@ func parseStoredLeg(source *pb.Leg, amount int64) (encoded wire.Allocations, nam
 	if source.GetPurpose() != nil {
 		return encoded, nil, parseCashLeg(source.Payer, source.Payee, encoded, amount)
 	}
-	err = parseLeg(&named, source.GetPayer(), source.GetPayee(), encoded, amount)
+	err = parseLeg(&named, source.GetPayer(), source.GetPayee(), encoded, amount, swap.MaxPairAllocations)
 	return encoded, named, err
 }
 

@@ -72,6 +72,14 @@ func (l *Ledger) changeObligation(changed debts.Ref, change debts.Change) {
 	}
 }
 
+// raiseWindowLimit records the growth of each pair's nettable amount at the start of machine.VersionLargePairLegs.
+func (l *Ledger) raiseWindowLimit() {
+	for _, parties := range l.getAllDebts().RaiseWindowLimit() {
+		l.getDebts(parties[debts.SideDebtor]).ExtendWindow(parties)
+		l.records.addChange(parties[debts.SideDebtor])
+	}
+}
+
 // hasOpenObligations reports whether at least count obligations are open.
 func (l *Ledger) hasOpenObligations(count int) bool {
 	if l.debts.GetMaxOpenCount() < count {

@@ -165,6 +165,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	if l.version < machine.VersionNumberedRevocations && entry.Version >= machine.VersionNumberedRevocations {
 		l.revocations.NumberEntries()
 	}
+	raisesWindowLimit := l.version < machine.VersionLargePairLegs && entry.Version >= machine.VersionLargePairLegs
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
 	l.records.writer, l.journal = l.journal, nil
@@ -173,6 +174,9 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.chunks.preparer.rows = l.deferred.GetOccupiedRows()
 	previousTimeMS := l.timeMS
 	l.startWorkers(entry)
+	if raisesWindowLimit {
+		l.raiseWindowLimit()
+	}
 	if followsBackup {
 		l.suspendPayments()
 	}

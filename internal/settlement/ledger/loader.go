@@ -37,6 +37,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.timeMS, l.cursor, l.paused = status.TimeMs, status.Cursor, status.Paused
 	l.version = uint8(header.FormatVersion)
+	if l.version >= machine.VersionLargePairLegs {
+		l.debts.RaiseWindowLimit()
+	}
 	l.deferred.AttachRows(target.deferred.GetRows())
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended

@@ -136,11 +136,16 @@ func TestEndedSwapNeverLocksAgain(t *testing.T) {
 }
 
 // allocateByScan is the reference for pair legs. It returns the nettable amount, and the allocations of amount.
-func allocateByScan(obligations []*pb.Obligation, amount int64) (nettable int64, allocations []*pb.Allocation) {
-	obligations = slices.DeleteFunc(obligations, func(open *pb.Obligation) bool {
+func (f *fixture) allocateByScan(amount int64) (nettable int64, allocations []*pb.Allocation) {
+	obligations := slices.DeleteFunc(f.getOpenState().Obligations, func(open *pb.Obligation) bool {
 		return open.CancelRequested || open.HeldByCreditor || open.Pending+open.Settled == open.Amount
 	})
-	for _, open := range obligations[:min(len(obligations), swap.MaxAllocations)] {
+	textBytes := 0
+	for index, open := range obligations {
+		textBytes += min(len(open.Id)+len(open.Reference)+len(open.CounterpartyId), 125)
+		if index >= 64 && (f.version < machine.VersionLargePairLegs || index >= 250 || textBytes > 8000) {
+			break
+		}
 		free := open.Amount - open.Pending - open.Settled
 		if part := min(free, amount-nettable); part > 0 {
 			allocations = append(allocations, &pb.Allocation{ObligationId: open.Id, Amount: part})
@@ -153,21 +158,24 @@ func allocateByScan(obligations []*pb.Obligation, amount int64) (nettable int64,
 func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f, postCount := newFixture(t), 0
-		f.depositFunds("alice", 1e9)
 		draw := func(label string, low, high int) int { return rapid.IntRange(low, high).Draw(t, label) }
+		f.version = uint8(draw("version", machine.VersionLargePairLegs-1, machine.VersionLargePairLegs))
+		f.depositFunds("alice", 1e9)
+		referenceLimit := rapid.SampledFrom([]int{1, 70, 300}).Draw(t, "reference_limit")
 		postDebts := func(count int) {
 			for range count {
 				f.requireAccepted(&pb.PostCommand{
 					Debtor: "alice", Id: fmt.Sprint(postCount), Creditor: "bob", Amount: int64(1 + postCount*7%5),
+					Reference: strings.Repeat("r", postCount*37%referenceLimit),
 				})
 				postCount++
 			}
 		}
-		postDebts(draw("initial_count", 1, 2*swap.MaxAllocations))
+		postDebts(rapid.SampledFrom([]int{1, 20, 60, 80, 128, 240, 300}).Draw(t, "initial_count"))
 		reserves := []*reserveCommand{buildPairLeg("unused", 1)}
 		for step := range 60 {
 			id, amount := fmt.Sprint(draw("id", 0, postCount-1)), int64(draw("amount", 1, 6))
-			switch submissionID := fmt.Sprint("s", step); draw("kind", 0, 10) {
+			switch submissionID := fmt.Sprint("s", step); draw("kind", 0, 11) {
 			case 0:
 				postDebts(draw("count", 1, 20))
 			case 1:
@@ -187,16 +195,45 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 				f.executeCommand(f.buildHold("bob", id, amount > 2))
 			case 8:
 				f.executeCommand(buildPayment(submissionID, id, amount-1))
+			case 9:
+				f.version = machine.VersionLargePairLegs
+				f.applyEntry()
 			default:
-				amount = min(f.getNettableTotal(), amount*amount*amount)
+				amount = min(f.getNettableTotal(), amount*amount*amount*amount)
 				if amount > 0 {
-					_, expected := allocateByScan(f.getOpenState().Obligations, amount)
+					_, expected := f.allocateByScan(amount)
 					reserves = append(reserves, buildPairLeg(submissionID, amount))
 					f.expectReserve(reserves[len(reserves)-1], pb.LegLocked, 0, formatAllocations(expected))
 				}
 			}
-			expected, _ := allocateByScan(f.getOpenState().Obligations, 0)
+			expected, _ := f.allocateByScan(0)
 			f.expectNettable(expected)
 		}
 	})
+}
+
+func TestUpgradeRecordsTheGrowthOfFullWindows(t *testing.T) {
+	f := newFixture(t)
+	f.version = machine.VersionLargePairLegs - 1
+	f.depositFunds("alice", 1000)
+	for index := range 300 {
+		for _, parties := range [][2]string{{"alice", "bob"}, {"bob", "alice"}, {"alice", "carol"}} {
+			f.requireAccepted(&pb.PostCommand{Debtor: parties[0], Id: fmt.Sprint(parties[1], index), Creditor: parties[1], Amount: 1})
+		}
+	}
+	f.restartLedger()
+	f.expectNettable(3 * swap.MaxAllocations)
+	f.expectReserve(buildPairLeg("before", swap.MaxAllocations+1), pb.LegRefused, staleObligation, "")
+
+	f.version = machine.VersionLargePairLegs
+	f.applyEntry()
+	f.expectNettable(3 * swap.MaxPairAllocations)
+	f.requireAccepted(buildPairLeg("after", swap.MaxPairAllocations))
+	if count := len(f.reportedAllocations); count != swap.MaxPairAllocations {
+		t.Fatalf("the leg has allocation_count=%d, expected %d", count, swap.MaxPairAllocations)
+	}
+	f.restartLedger()
+	f.requireAccepted(buildClaim("after"))
+	f.expectFunds("bob", swap.MaxPairAllocations, 0, 0)
+	f.expectNettable(2*swap.MaxPairAllocations + 50)
 }

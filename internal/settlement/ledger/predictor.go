@@ -6,7 +6,6 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -227,16 +226,14 @@ func (p *Predictor) isNewAndNettable(post *wire.Post) bool {
 		attributes.DueAtMS > l.timeMS || p.pendingCounts[writeKey{keyOfObligation, post.Debtor, post.ID}] > 1 {
 		return false
 	}
-	nettableCount := p.pendingCounts[writeKey{keyOfPair, post.Debtor, post.Creditor}]
-	if debtor := l.accounts.FindNumber(post.Debtor); debtor != compact.None {
-		partition := l.debts.GetPartition(debtor)
+	debtor, pair := l.accounts.FindNumber(post.Debtor), compact.None
+	partition := l.debts.GetPartition(debtor)
+	if debtor != compact.None {
 		if _, isOpen := partition.FindObligation(debtor, post.ID); isOpen ||
 			l.deferred.HasDebts(debtor, 1) && l.findDeferred(debtor, debts.ComputeKey(post.Debtor, post.ID)) != nil {
 			return false
 		}
-		if pair := partition.FindPair(debtor, l.accounts.FindNumber(post.Creditor)); pair != compact.None {
-			nettableCount += partition.GetPair(pair).GetNettableCount()
-		}
+		pair = partition.FindPair(debtor, l.accounts.FindNumber(post.Creditor))
 	}
-	return nettableCount <= swap.MaxAllocations
+	return partition.CanWindowHold(pair, p.pendingCounts[writeKey{keyOfPair, post.Debtor, post.Creditor}])
 }

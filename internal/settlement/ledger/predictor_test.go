@@ -104,7 +104,7 @@ func TestPredictorHintsOnlyPostsThatWillBeNettable(t *testing.T) {
 		"after a duplicate":                 func(f *predictorFixture) { f.admitWrites(withID("x"), post) },
 		"after another debt's cancellation": func(f *predictorFixture) { f.admitWrites(cancellation("x"), post) },
 		"last that a leg can carry": func(f *predictorFixture) {
-			f.fillPair(swap.MaxAllocations - 1)
+			f.fillPair(swap.MaxPairAllocations - 1)
 			f.admitWrites(post)
 		},
 		"after the unlisted requests are applied": func(f *predictorFixture) {
@@ -169,12 +169,12 @@ func TestPredictorHintsOnlyPostsThatWillBeNettable(t *testing.T) {
 			f.admitAs(machine.RoleGateway, wire.BatchHeader{IsOrdered: true}, buildPayment("pay", "x", 1), post)
 		},
 		"beyond what a leg can carry": func(f *predictorFixture) {
-			f.fillPair(swap.MaxAllocations - 1)
+			f.fillPair(swap.MaxPairAllocations - 1)
 			f.admitEarlierWrites(withID("other"))
 			f.admitWrites(post)
 		},
 		"displaced by a released obligation": func(f *predictorFixture) {
-			f.fillPair(swap.MaxAllocations)
+			f.fillPair(swap.MaxPairAllocations)
 			f.requireAccepted(hold("x", true))
 			f.admitWrites(hold("x", false), post)
 		},

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -167,7 +168,7 @@ func (p *preparer) prepareReserve(
 		command.err = cmp.Or(command.err, parseCashLeg(command.Payer, command.Payee, command.Allocations, terms.Amount))
 	} else if command.err == nil {
 		start := len(*allocations)
-		command.err = parseLeg(allocations, command.Payer, command.Payee, command.Allocations, terms.Amount)
+		command.err = parseLeg(allocations, command.Payer, command.Payee, command.Allocations, terms.Amount, swap.MaxAllocations)
 		command.allocations = (*allocations)[start:]
 	}
 	if command.err == nil {

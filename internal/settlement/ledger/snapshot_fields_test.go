@@ -38,7 +38,7 @@ var unstoredFields = []string{
 	// It is stored as part of closePayments.pending.
 	"dueIndex.changedDebtors",
 	"dueIndex.coveredDebtors", "Obligation.isUrgent", "obligationTable.deadlineTimers",
-	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
+	"obligationTable.hasLargeWindows", "obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
 	"payoutTable.unpaid", "Table[github.com/cervane/cervane/proto/cervane/v1.Payout].positions",

@@ -184,7 +184,7 @@ var staleProbeCases = map[string]func(d debtorName) (first, second [][]any){
 		return [][]any{{d.buildPost("x", 10)}}, [][]any{{d.buildCancellation("x")}, {d.buildLeg("a", "", 10)}}
 	},
 	"a released debt displaces a larger one from the window": func(d debtorName) (_, _ [][]any) {
-		posts := append(d.buildPosts("small", swap.MaxAllocations, 1), d.buildPost("large", 900))
+		posts := append(d.buildPosts("small", swap.MaxPairAllocations, 1), d.buildPost("large", 900))
 		return [][]any{posts, {d.buildLeg("a", "", 1)}},
 			[][]any{{buildCancel(d.buildLeg("a", "", 1)), d.buildLeg("b", "", 500)}}
 	},

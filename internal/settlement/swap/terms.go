@@ -20,8 +20,13 @@ const (
 	MinHops = 2
 	// MaxHops is the number of legs in the longest cycle.
 	MaxHops = 8
-	// MaxAllocations is the maximum number of obligations that one leg pays.
+	// MaxAllocations is the maximum number of obligations that a submitted leg names.
 	MaxAllocations = 64
+	// MaxPairAllocations is the maximum number of obligations that a ledger chooses for a pair leg. Their IDs and
+	// references have at most MaxPairTextBytes, unless there are at most MaxAllocations. So the largest message or
+	// record of a pair leg is about as large as that of a submitted leg. See journal/decisions/pair-window.md.
+	MaxPairAllocations = 250
+	MaxPairTextBytes   = 8000
 	// MaxIDBytes is the maximum length of a participant name or a client ID.
 	MaxIDBytes = 128
 	// MaxAmount is the largest amount, in minor units. The sum of nine such

@@ -113,7 +113,7 @@ func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"allocations has %d entries, expected 1 to %d", count, MaxAllocations)
 	}
-	validator := AllocationValidator{LegAmount: amount}
+	validator := AllocationValidator{LegAmount: amount, MaxCount: MaxAllocations}
 	for _, allocation := range leg.Allocations {
 		if allocation.GetPurpose() != nil {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "an allocation has a purpose, expected only obligation_id and amount")
@@ -128,6 +128,7 @@ func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
 // AllocationValidator checks that the allocations of one leg pay distinct obligations and sum to LegAmount.
 type AllocationValidator struct {
 	LegAmount, sum int64
+	MaxCount       int
 	// Most legs have one allocation, which then needs no list.
 	firstID  string
 	otherIDs []string
@@ -136,9 +137,8 @@ type AllocationValidator struct {
 
 // AddAllocation checks the next allocation.
 func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *pb.Error {
-	if v.count == MaxAllocations {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "allocations has more than %d entries",
-			MaxAllocations)
+	if v.count == v.MaxCount {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "allocations has more than %d entries", v.MaxCount)
 	}
 	err := ValidateID("obligation_id", obligationID)
 	if err == nil && v.count > 0 && (obligationID == v.firstID || slices.Contains(v.otherIDs, obligationID)) {

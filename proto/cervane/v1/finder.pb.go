@@ -702,7 +702,7 @@ type ExplainedHop struct {
 	Payer  string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
 	Payee  string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
 	// The sum of the remainders of the payer's debts to the payee on this ledger that are due and not held.
-	// While the ledger does not answer, it covers only the oldest 64.
+	// While the ledger does not answer, it covers only those that one leg can pay.
 	Remainder int64 `protobuf:"varint,4,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The cash that the payer can commit on this ledger.
 	AvailableFunds int64 `protobuf:"varint,5,opt,name=available_funds,json=availableFunds,proto3" json:"available_funds,omitempty"`

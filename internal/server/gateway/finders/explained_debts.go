@@ -9,7 +9,7 @@ import (
 )
 
 // completeRemainders raises the remainder of each of hops to its ledger's figure, because a finder knows only the
-// oldest swap.MaxAllocations debts of a pair. A hop whose ledger does not answer within ProbeTimeout stays as it is.
+// debts of a pair that one leg can pay. A hop whose ledger does not answer within ProbeTimeout stays as it is.
 func (s *Service) completeRemainders(ctx context.Context, hops []*pb.ExplainedHop) {
 	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()

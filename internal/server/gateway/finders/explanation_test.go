@@ -171,17 +171,17 @@ func TestExplanationGivesOnlyTheCallersOwnShortfall(t *testing.T) {
 func TestExplanationCountsDebtsBeyondThoseOfOneLeg(t *testing.T) {
 	t.Parallel()
 	f := apitest.StartFixture(t, "replica_count=1")
-	for index := range swap.MaxAllocations {
+	for index := range swap.MaxPairAllocations {
 		f.ApplyWrites(t, apitest.NewPost(1, "alice", fmt.Sprint("old", index), "bob", 1))
 	}
 	f.ApplyWrites(t, apitest.NewPost(1, "alice", "new", "bob", 5_000), apitest.NewPost(1, "alice", "other", "bo", 7),
 		apitest.NewDeposit(2, "bob", "b", 9_000), apitest.NewPost(2, "bob", "debt", "alice", 9_000))
 	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "new"}
 	waitForExplanation(t, f.NewParticipantClient("alice"), request, "Your account lacks funds. The shortfall is "+
-		"0.64 USD on ledger 1. A cycle pays the debtor's oldest debts to this creditor first.")
+		"2.50 USD on ledger 1. A cycle pays the debtor's oldest debts to this creditor first.")
 	response, err := f.Operator.ExplainObligation(t.Context(), request)
 	require.NoError(t, err)
-	if cycle := response.Explanation.Cycle; cycle[0].Remainder != 5_064 || cycle[1].Remainder != 9_000 {
-		t.Errorf("cycle=%v, expected remainders of 5064 and 9000", cycle)
+	if cycle := response.Explanation.Cycle; cycle[0].Remainder != 5_250 || cycle[1].Remainder != 9_000 {
+		t.Errorf("cycle=%v, expected remainders of 5250 and 9000", cycle)
 	}
 }

@@ -115,7 +115,7 @@ func (d *Partition) InvalidateCreditor(creditor int32) {
 	for index := d.getPairList(creditor, SideCreditor).getFirst(); index != compact.None; {
 		owner := d.pairs.records.Get(index)
 		for _, due := range d.due {
-			if owner.nettableCount > 0 {
+			if owner.windowCount > 0 {
 				due.invalidateDebtor(owner.accounts[SideDebtor])
 			}
 		}

@@ -16,8 +16,7 @@ const (
 )
 
 // Pair holds the open obligations of one debtor to one creditor, in two trees.
-// Its window is the oldest swap.MaxAllocations of those with a nettable amount:
-// what one leg can pay.
+// Its window is what one leg can pay; see window.go.
 type Pair struct {
 	// windowAmount is the sum of the nettable amounts in the window.
 	windowAmount money.Total
@@ -26,7 +25,8 @@ type Pair struct {
 	accounts [SideCount]int32
 	// nettableRoot is the tree of the obligations with a nettable amount, and otherRoot that of the rest.
 	nettableRoot, otherRoot int32
-	nettableCount           int32
+	// windowCount obligations are in the window, and windowWeight is the sum of their weights.
+	windowCount, windowWeight int16
 	// windowEnd is the oldest obligation of the nettable tree that is not in the window, or compact.None.
 	windowEnd int32
 	// links join the partition's pairs that have the same account on a side.
@@ -122,63 +122,6 @@ func (d *Partition) removePairIfEmpty(index int32) {
 	d.pairs.records.Remove(index)
 }
 
-func (t *obligationTable) isInWindow(owner *Pair, member *Obligation) bool {
-	return owner.windowEnd == compact.None || member.sequence < t.records.Get(owner.windowEnd).sequence
-}
-
-// attachToPair puts an open obligation in the tree that suits its nettable amount.
-func (t *obligationTable) attachToPair(owner *Pair, index int32) {
-	added := t.records.Get(index)
-	amount, isInWindow := added.GetNettableAmount(), t.isInWindow(owner, added)
-	if amount == 0 {
-		t.insertIntoTree(&owner.otherRoot, index)
-		return
-	}
-	t.insertIntoTree(&owner.nettableRoot, index)
-	owner.nettableCount++
-	if !isInWindow {
-		return
-	}
-	owner.windowAmount.Add(amount)
-	if owner.nettableCount > swap.MaxAllocations {
-		owner.windowEnd = t.findPrevious(owner.nettableRoot, owner.windowEnd)
-		owner.windowAmount.Add(-t.records.Get(owner.windowEnd).GetNettableAmount())
-	}
-}
-
-// detachFromPair undoes attachToPair for an obligation that had nettableBefore.
-func (t *obligationTable) detachFromPair(owner *Pair, index int32, nettableBefore int64) {
-	if nettableBefore == 0 {
-		t.removeFromTree(&owner.otherRoot, index)
-		return
-	}
-	isInWindow := t.isInWindow(owner, t.records.Get(index))
-	if isInWindow {
-		owner.windowAmount.Add(-nettableBefore)
-	}
-	if owner.windowEnd != compact.None && (isInWindow || owner.windowEnd == index) {
-		if isInWindow {
-			owner.windowAmount.Add(t.records.Get(owner.windowEnd).GetNettableAmount())
-		}
-		owner.windowEnd = t.findNext(owner.nettableRoot, owner.windowEnd)
-	}
-	t.removeFromTree(&owner.nettableRoot, index)
-	owner.nettableCount--
-}
-
-// updatePair follows a change of an obligation that had nettableBefore and stays open.
-func (t *obligationTable) updatePair(owner *Pair, index int32, nettableBefore int64) {
-	changed := t.records.Get(index)
-	switch amount := changed.GetNettableAmount(); {
-	case amount == nettableBefore:
-	case amount == 0 || nettableBefore == 0:
-		t.detachFromPair(owner, index, nettableBefore)
-		t.attachToPair(owner, index)
-	case t.isInWindow(owner, changed):
-		owner.windowAmount.Add(amount - nettableBefore)
-	}
-}
-
 // PairView is the pairs of a Table as they were between two entries.
 type PairView [PartitionCount]*compact.View[Pair]
 
@@ -220,9 +163,6 @@ func (d *Partition) ListPairs(debtor int32) iter.Seq[*Pair] {
 	}
 }
 
-// GetNettableCount returns the number of obligations with a nettable amount, of which the window has the oldest.
-func (p *Pair) GetNettableCount() int { return int(p.nettableCount) }
-
 // FindNextNettable returns the oldest nettable obligation of owner that is newer than the one at index, or
 // compact.None. With index = compact.None it returns the oldest.
 func (d *Partition) FindNextNettable(owner *Pair, index int32) int32 {
@@ -234,7 +174,7 @@ func (v PairView) ListNettable() iter.Seq[*Pair] {
 	return func(yield func(*Pair) bool) {
 		for _, partition := range v {
 			for _, source := range partition.ListElements() {
-				if source.nettableCount > 0 && !yield(source) {
+				if source.windowCount > 0 && !yield(source) {
 					return
 				}
 			}

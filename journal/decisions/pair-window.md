@@ -1,0 +1,29 @@
+# The number of obligations that a leg pays
+
+## Problem
+
+The finder sees only what one leg can carry, so a debt is netted by one full leg in each round trip. At 64 obligations that was about 250 a second. From 320,000 postings/s
+the busiest pair of `tiered` posts more, and its backlog grew without bound.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Several legs of a pair in flight | Not built. The finder knows no obligation, and legs reach a ledger through different shards in any order. It would need a bound on the sum of *any* 64 consecutive amounts, which is useless for log-normal amounts, or would have to learn by refusals. |
+| No limit | One command could take seconds, and its answer could exceed every message limit. |
+| 1,024 obligations | With IDs of 128 bytes, the answer to a shard's batch could grow from 27 to 450 MB, against a limit of 64 MiB, and a leg's allocations would exceed the 16 KiB of a stored text. |
+| **250 obligations within 8,000 bytes, and at least 64** | The largest list of allocations grows by 18%. UUIDs give 222. The count still fits the byte that a leg's record has for it. |
+
+The bytes are those of the ID, the reference and the counterparty's ID, at most 125 for each obligation. They never change, so a confirmation or a new value date cannot displace a debt for which the finder has planned a leg.
+The window is still a function of the open obligations, and no snapshot stores it. The first entry of version 7 extends the full windows, and journals each change for the finders.
+
+## Result
+
+`cervane bench tiered --rate 400000 --duration 25s --set shard_count=3 --defer-audit`, alternately on 32 cores, with seeds 7101 to 7103. The new runs differed in the [use of workers](ledger-partitions.md).
+
+| | Longest latency, s | The same less the p99, s |
+|---|---|---|
+| 64 | 16.9, 15.7, 7.6 | 9.7, 10.2, 5.7 |
+| 250 | 3.3, 5.9, 2.8 | 1.1, 1.3, 1.0 |
+
+The machine is saturated at that rate, which explains the rest. By proportion, the busiest pair of `tiered` now reaches the limit near 1.25 million postings/s, three times the capacity of its ledger.
