@@ -20,6 +20,8 @@ const (
 
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
+	// maxRequestedDelay keeps one wrong answer of a destination from stopping the relay until its events have expired.
+	maxRequestedDelay = 15 * time.Minute
 )
 
 // Sink is a destination of events.
@@ -31,6 +33,12 @@ type Sink interface {
 
 // errPermanent marks a failure of a Sink that no repetition cures.
 var errPermanent = errors.New("delivery has failed permanently")
+
+// delayedRetryError is a failure of a Sink whose destination asks for at least delay before the next attempt.
+type delayedRetryError struct {
+	error
+	delay time.Duration
+}
 
 func encodeEvent(event *pb.FlatEvent) ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(event)
@@ -66,8 +74,12 @@ func deliverAll(ctx context.Context, sink Sink, events []*pb.FlatEvent, logger *
 		if events = events[deliveredCount:]; deliveredCount > 0 {
 			delay = minRetryDelay
 		}
-		logger.Warn("delivery failed", "event_id", events[0].Id, "retry_delay", delay, "error", err)
-		if err := wait.SleepFor(ctx, delay); err != nil {
+		retryDelay := delay
+		if delayed, isDelayed := errors.AsType[*delayedRetryError](err); isDelayed {
+			retryDelay = max(delay, min(delayed.delay, maxRequestedDelay))
+		}
+		logger.Warn("delivery failed", "event_id", events[0].Id, "retry_delay", retryDelay, "error", err)
+		if err := wait.SleepFor(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

@@ -96,6 +96,42 @@ func startCluster(t *testing.T) *apitest.Fixture {
 	return f
 }
 
+func TestWebhookIsNotCalledBeforeItsRetryAfter(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t)
+	postDebts(t, f, "x")
+	// Both exceed the relay's own first delay.
+	for name, buildHeader := range map[string]func() (header string, notBefore time.Time){
+		"seconds": func() (string, time.Time) { return "2", time.Now().Add(2 * time.Second) },
+		"date": func() (string, time.Time) {
+			notBefore := time.Now().Add(3 * time.Second).Truncate(time.Second)
+			return notBefore.UTC().Format(http.TimeFormat), notBefore
+		},
+	} {
+		received, notBefore := &receiver{}, time.Time{}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if notBefore.IsZero() {
+				var header string
+				header, notBefore = buildHeader()
+				writer.Header().Set("Retry-After", header)
+				writer.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			if remainder := time.Until(notBefore); remainder > 0 {
+				t.Errorf("%s: the request came %s before Retry-After", name, remainder)
+			}
+			body, _ := io.ReadAll(request.Body)
+			received.acceptEvent(t, body)
+		}))
+		sink, err := relay.NewWebhookSink(server.URL, secret)
+		require.NoError(t, err)
+		stop := startRelay(t, f, filepath.Join(t.TempDir(), "cursors.json"), 0, sink)
+		received.waitForObligations(t, "x")
+		stop()
+		server.Close()
+	}
+}
+
 func TestWebhookGetsEveryEventAcrossFailuresAndARestart(t *testing.T) {
 	t.Parallel()
 	f, received, path := startCluster(t), &receiver{}, filepath.Join(t.TempDir(), "cursors.json")

@@ -76,9 +76,20 @@ func (s *webhookSink) postEvent(ctx context.Context, event *pb.FlatEvent) error 
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes)
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the webhook answered with status=%d, expected 2xx", response.StatusCode)
+		err := fmt.Errorf("the webhook answered with status=%d, expected 2xx", response.StatusCode)
+		return &delayedRetryError{err, parseRetryAfter(response.Header.Get("Retry-After"))}
 	}
 	return nil
+}
+
+// parseRetryAfter takes the seconds or the date of RFC 9110, section 10.2.3. It returns 0 for any other value.
+func parseRetryAfter(value string) time.Duration {
+	if date, err := http.ParseTime(value); err == nil {
+		return time.Until(date)
+	}
+	// A number out of range gives the largest one.
+	seconds, _ := strconv.ParseUint(value, 10, 32)
+	return time.Duration(seconds) * time.Second
 }
 
 func (s *webhookSink) Close() { s.client.CloseIdleConnections() }
