@@ -19,6 +19,9 @@ type trade struct {
 	isMatched, isCancelling   bool
 	// isInFlight is true while a leg holds slices.
 	isInFlight bool
+	// legDueAtMS is 0 unless an event has reported pending slices, and no leg has shown them since. It is the time from
+	// which that leg is missing.
+	legDueAtMS int64
 }
 
 // getTradeKey is equal for both orders of the parties.
@@ -67,10 +70,17 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: event.PendingSliceCount > 0,
 	}
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
-	// After a loss, slices are also pending for a leg that is missing.
-	if isOpen && next.isInFlight && !previous.isInFlight {
-		previous.isInFlight, l.completions.firstMissingLegMS = true, cmp.Or(l.completions.firstMissingLegMS, l.timeMS)
+	switch {
+	case !next.isInFlight || previous.isInFlight:
+	case !isOpen && l.isTruncated():
+		// The leg may precede the audited period.
+		previous.legDueAtMS = l.timeMS + maxLostTimeoutMS
+	default:
+		// After a loss, slices are also pending until their leg is completed.
+		previous.isInFlight, previous.legDueAtMS = true, l.timeMS
+		l.completions.firstMissingLegMS = cmp.Or(l.completions.firstMissingLegMS, l.timeMS)
 	}
+	next.legDueAtMS = previous.legDueAtMS
 	var defect string
 	switch {
 	case !isOpen && event.State < pb.TradeSettled && l.writes.observeOpening(key, l.timeMS):
@@ -95,12 +105,27 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	}
 }
 
+// checkMissingTradeLegs follows the last event.
+func (l *ledgerAudit) checkMissingTradeLegs() {
+	missingCount := 0
+	for _, state := range l.trades.iterateEntries() {
+		if state.legDueAtMS != 0 && state.legDueAtMS <= l.timeMS {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		l.addViolation(checkDebt, `trade_count=%d still have pending slices without a leg; see "cervane trade list", `+
+			`and after an accepted loss run "cervane cluster complete-legs ledger-%d"`, missingCount, l.ledger)
+	}
+}
+
 // applyPurpose is applyAllocations for a leg of a move or a trade.
 func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
 	purpose, next := event.Leg.GetPurpose(), event.Status.State
 	if previous == pb.LegUnknown && !isCompletion(event) {
 		l.checkCashLegConsent(event)
 	}
+	l.applyProviderLeg(event, previous)
 	if purpose.TradeId == "" || l.ledger != slices.Min(event.Terms.Ledgers) {
 		return
 	}
@@ -115,7 +140,7 @@ func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
 			l.addViolation(checkDebt, "%s pays trade id=%q, %s", describeLeg(event), purpose.TradeId, defect)
 		}
 	}
-	if state.isInFlight = isOpenState(next); next == pb.LegClaimed {
+	if state.isInFlight, state.legDueAtMS = isOpenState(next), 0; next == pb.LegClaimed {
 		state.settledCount = max(state.settledCount, purpose.ToSlice)
 	}
 	if isOpen {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -36,8 +37,8 @@ func (h *testHistory) settleTradeLegs(submissionID string, trade *pb.Trade, edit
 	h.settleCashLegs(submissionID, legs, finalStates...)
 }
 
-// settleCashLegs takes a leg on ledger 1 and one on ledger 2.
-func (h *testHistory) settleCashLegs(submissionID string, legs []*pb.Leg, finalStates ...pb.LegState) {
+// settleCashLegs takes a leg on ledger 1 and one on ledger 2, and returns their events.
+func (h *testHistory) settleCashLegs(submissionID string, legs []*pb.Leg, finalStates ...pb.LegState) (events []*pb.LegEvent) {
 	cycle := h.createAttempt(&testCycle{terms: &pb.SwapTerms{Ledgers: []uint32{1, 2}}, legs: legs}, submissionID, 0)
 	for _, states := range [][]pb.LegState{{locked, locked}, finalStates} {
 		for index, leg := range legs {
@@ -61,8 +62,10 @@ func (h *testHistory) settleCashLegs(submissionID string, legs []*pb.Leg, finalS
 			}
 			event.PayerBalance, event.PayeeBalance = payer.Balance, payee.Balance
 			h.addBatch(leg.Ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Leg{Leg: event}})
+			events = append(events, event)
 		}
 	}
+	return events
 }
 
 func TestTradeLegsMustPayTheAgreedSlices(t *testing.T) {
@@ -113,6 +116,35 @@ func TestOnlyAnAcceptedLossExplainsPendingSlicesWithoutALeg(t *testing.T) {
 	h.assertVerdict(t, "debt")
 }
 
+func TestSlicesThatALossLeftPendingNeedTheirLeg(t *testing.T) {
+	t.Parallel()
+	holdSlice := func(trade *pb.Trade) { trade.PendingSliceCount = 1 }
+	for name, testCase := range map[string]struct {
+		isPostedAgain, isCompleted bool
+		expectedCheck              string
+	}{
+		"missing": {expectedCheck: "debt"}, "missing and posted again": {isPostedAgain: true, expectedCheck: "debt"}, "completed": {isCompleted: true},
+	} {
+		h := newTestHistory()
+		replicas := []*pb.ReplicaInfo{{AcceptedLosses: []*pb.AcceptedLoss{{EndMs: h.nowMS}}}}
+		h.addRecord(func(a *Auditor) { a.ObserveLedgerLosses(1, replicas) })
+		trade := h.addMatchedTrade(func(trade *pb.Trade) {
+			if testCase.isPostedAgain {
+				holdSlice(trade)
+			}
+		})
+		h.addTradeEvent(trade, holdSlice)
+		if testCase.isCompleted {
+			for _, event := range h.settleCashLegs("lost", swap.BuildTradeSwap("lost", trade, 1).Legs, claimed, claimed) {
+				if event.Leg.Ledger == 1 {
+					event.Cause = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
+				}
+			}
+		}
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
+	}
+}
+
 func TestClosedTradeMustNotOpenAgain(t *testing.T) {
 	t.Parallel()
 	h, useOneSlice := newTestHistory(), func(trade *pb.Trade) { trade.SliceCount = 1 }
@@ -153,6 +185,48 @@ func TestMoveNeedsConsentAndKeepsTheReserve(t *testing.T) {
 			swap.NewCashLeg(1, "p0", "p1", testAmount, &pb.LegPurpose{PayerRole: testCase.payerRole, PayeeRole: testCase.payeeRole}),
 			swap.NewCashLeg(2, "p1", "p0", testAmount, &pb.LegPurpose{PayerRole: requester, PayeeRole: requester}),
 		}, claimed, claimed)
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
+	}
+}
+
+func TestProviderStaysWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	type step func(h *testHistory, id string)
+	move := func(payer, payee string, amount int64, state pb.LegState) step {
+		roles := map[string]pb.MoveRole{"p0": pb.MoveRole_MOVE_ROLE_PROVIDER, "p1": pb.MoveRole_MOVE_ROLE_REQUESTER}
+		return func(h *testHistory, id string) {
+			h.settleCashLegs(id, []*pb.Leg{
+				swap.NewCashLeg(1, payer, payee, amount, &pb.LegPurpose{PayerRole: roles[payer], PayeeRole: roles[payee]}),
+				swap.NewCashLeg(2, payee, payer, amount, &pb.LegPurpose{PayerRole: roles["p1"], PayeeRole: roles["p1"]}),
+			}, state, state)
+		}
+	}
+	pay := func(amount int64) step { return move("p0", "p1", amount, claimed) }
+	setLimit := func(limit int64) step {
+		return func(h *testHistory, _ string) { h.addSettings("p0", &pb.AccountSettings{ProviderLimit: &limit}) }
+	}
+	for name, testCase := range map[string]struct {
+		steps         []step
+		expectedCheck string
+	}{
+		"up to the limit":            {[]step{pay(60), pay(40)}, ""},
+		"beyond the limit":           {[]step{pay(60), pay(41)}, "debt"},
+		"after a refund":             {[]step{move("p0", "p1", 60, refunded), pay(100)}, ""},
+		"after a receipt":            {[]step{move("p1", "p0", 30, claimed), pay(130)}, ""},
+		"after a refunded receipt":   {[]step{move("p1", "p0", 30, refunded), pay(101)}, "debt"},
+		"after the same limit":       {[]step{pay(100), setLimit(100), pay(100)}, ""},
+		"receipt before an event":    {[]step{move("p1", "p0", 30, claimed), setLimit(100), pay(130)}, ""},
+		"receipt before a new limit": {[]step{move("p1", "p0", 30, claimed), setLimit(50), pay(51)}, "debt"},
+	} {
+		h := newTestHistory()
+		for _, ledger := range []uint32{1, 2} {
+			h.addTransfer(ledger, "first", issuer, "p0", 1000)
+			h.addTransfer(ledger, "second", issuer, "p1", 1000)
+		}
+		setLimit(100)(h, "")
+		for index, runStep := range testCase.steps {
+			runStep(h, fmt.Sprint("move-", index))
+		}
 		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
 }

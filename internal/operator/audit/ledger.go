@@ -229,6 +229,7 @@ func (l *ledgerAudit) finishAudit(end *historyEnd) {
 		return
 	}
 	l.checkCompletions()
+	l.checkMissingTradeLegs()
 	for _, missing := range l.writes.listUnapplied() {
 		l.addViolation(checkAcknowledgedWrite, "the acknowledged %s is not in the history", missing)
 	}

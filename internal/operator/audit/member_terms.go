@@ -5,16 +5,52 @@ import pb "github.com/cervane/cervane/proto/cervane/v1"
 // This file checks what members have chosen themselves: their accounts' settings, and confirmations and deadlines.
 
 type accountSettings struct {
-	cashReserve                                        int64
-	hasIntradayPayments, hasAutomaticMoves, isProvider bool
+	cashReserve, providerLimit             int64
+	hasIntradayPayments, hasAutomaticMoves bool
+	// provided and pending are at most those of pb.Provider, if isProvidedKnown.
+	provided, pending int64
+	isProvidedKnown   bool
 }
 
 func (l *ledgerAudit) observeSettings(reported *pb.Account) {
-	if settings := reported.Settings; settings != nil {
-		l.settings[hashText(reported.Participant)] = accountSettings{
-			cashReserve: settings.GetCashReserve(), hasIntradayPayments: settings.GetIntradayPayments(),
-			hasAutomaticMoves: settings.GetAutomaticMoves() != pb.AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED, isProvider: settings.GetProviderLimit() > 0,
+	settings, key := reported.Settings, hashText(reported.Participant)
+	if settings == nil {
+		return
+	}
+	state, hasSettings := l.settings[key]
+	if isNewLimit := settings.GetProviderLimit() != state.providerLimit; isNewLimit && (hasSettings || !l.isTruncated()) {
+		state.provided, state.isProvidedKnown = 0, true
+	} else {
+		// An event does not tell whether the same limit was set again, which also starts the sum anew.
+		state.provided = min(state.provided, 0)
+	}
+	state.cashReserve, state.providerLimit = settings.GetCashReserve(), settings.GetProviderLimit()
+	state.hasIntradayPayments = settings.GetIntradayPayments()
+	state.hasAutomaticMoves = settings.GetAutomaticMoves() != pb.AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED
+	l.settings[key] = state
+}
+
+// applyProviderLeg takes each transition of a cash leg, and checks a new one against its payer's provider_limit.
+func (l *ledgerAudit) applyProviderLeg(event *legEvent, previous pb.LegState) {
+	purpose, amount, next := event.Leg.GetPurpose(), event.Terms.Amount, event.Status.State
+	if payer, hasSettings := l.settings[event.payer]; hasSettings && purpose.PayerRole == pb.MoveRole_MOVE_ROLE_PROVIDER {
+		switch {
+		case previous == pb.LegUnknown:
+			if payer.isProvidedKnown && !isCompletion(event) && amount > payer.providerLimit-payer.provided-payer.pending {
+				l.addViolation(checkDebt, "%s exceeds the provider_limit=%d of its payer, which has provided=%d and pending=%d",
+					describeLeg(event), payer.providerLimit, payer.provided, payer.pending)
+			}
+			payer.pending += amount
+		case next == pb.LegClaimed:
+			payer.pending, payer.provided = payer.pending-amount, payer.provided+amount
+		case !isOpenState(next):
+			payer.pending -= amount
 		}
+		l.settings[event.payer] = payer
+	}
+	if payee, hasSettings := l.settings[event.payee]; hasSettings && purpose.PayeeRole == pb.MoveRole_MOVE_ROLE_PROVIDER && next == pb.LegClaimed {
+		payee.provided = max(payee.provided-amount, -supply)
+		l.settings[event.payee] = payee
 	}
 }
 
@@ -37,7 +73,7 @@ func (l *ledgerAudit) checkCashLegConsent(event *legEvent) {
 	lacksConsent := func(party fingerprint, role pb.MoveRole) bool {
 		settings, hasSettings := l.settings[party]
 		return (hasSettings || !l.isTruncated()) &&
-			(role == pb.MoveRole_MOVE_ROLE_AUTOMATIC && !settings.hasAutomaticMoves || role == pb.MoveRole_MOVE_ROLE_PROVIDER && !settings.isProvider)
+			(role == pb.MoveRole_MOVE_ROLE_AUTOMATIC && !settings.hasAutomaticMoves || role == pb.MoveRole_MOVE_ROLE_PROVIDER && settings.providerLimit == 0)
 	}
 	if lacksConsent(event.payer, purpose.PayerRole) || lacksConsent(event.payee, purpose.PayeeRole) {
 		l.addViolation(checkDebt, "%s has purpose={%v}, to which a party has not opted in", describeLeg(event), purpose)

@@ -78,11 +78,11 @@ func ValidatePurpose(purpose *pb.LegPurpose) *pb.Error {
 	return nil
 }
 
-// DescribePurpose replaces the ObligationId of entry, if that stands for a purpose, with its reference, trade ID and operator.
+// DescribePurpose replaces the ObligationId of entry, if that stands for a purpose, with what the purpose states.
 func DescribePurpose(entry *pb.StatementEntry) {
 	if purpose := ParsePurposeID(entry.ObligationId); purpose != nil {
 		entry.ObligationId, entry.Reference, entry.TradeId = "", FormatPurpose(purpose), purpose.TradeId
-		entry.Operator = purpose.Operator
+		entry.Operator, entry.CounterAmount = purpose.Operator, purpose.CounterAmount
 	}
 }
 

@@ -1563,7 +1563,9 @@ type StatementEntry struct {
 	// The operator whose write made the entry, or empty.
 	Operator string `protobuf:"bytes,22,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Set for a leg of a trade. Its reference is "trade" and this ID, and that of a move's leg is "move".
-	TradeId       string `protobuf:"bytes,40,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	TradeId string `protobuf:"bytes,40,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	// With trade_id: the amount of the swap's other leg, in the minor units of its own ledger.
+	CounterAmount int64 `protobuf:"varint,41,opt,name=counter_amount,json=counterAmount,proto3" json:"counter_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1687,6 +1689,13 @@ func (x *StatementEntry) GetTradeId() string {
 		return x.TradeId
 	}
 	return ""
+}
+
+func (x *StatementEntry) GetCounterAmount() int64 {
+	if x != nil {
+		return x.CounterAmount
+	}
+	return 0
 }
 
 // Statement is one page of an account's history: opening_balance plus each balance_change is closing_balance.
@@ -1987,7 +1996,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	" \x03(\v2\x1e.cervane.v1.ObligationProgressR\vobligations\x12\x16\n" +
 	"\x06secret\x18\v \x01(\fR\x06secret\x12\x19\n" +
 	"\bcycle_id\x18\f \x01(\tR\acycleId\x12:\n" +
-	"\fhidden_party\x18\r \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"\xae\x03\n" +
+	"\fhidden_party\x18\r \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"\xd5\x03\n" +
 	"\x0eStatementEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cervane.v1.EntryKindR\x04kind\x12\"\n" +
@@ -2002,7 +2011,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\treference\x18\x14 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x15 \x01(\tR\x0ecounterpartyId\x12\x1a\n" +
 	"\boperator\x18\x16 \x01(\tR\boperator\x12\x19\n" +
-	"\btrade_id\x18( \x01(\tR\atradeId\"\xcd\x01\n" +
+	"\btrade_id\x18( \x01(\tR\atradeId\x12%\n" +
+	"\x0ecounter_amount\x18) \x01(\x03R\rcounterAmount\"\xcd\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +

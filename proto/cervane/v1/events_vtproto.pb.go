@@ -1021,6 +1021,13 @@ func (m *StatementEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CounterAmount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CounterAmount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.TradeId) > 0 {
 		i -= len(m.TradeId)
 		copy(dAtA[i:], m.TradeId)
@@ -1790,6 +1797,9 @@ func (m *StatementEntry) SizeVT() (n int) {
 	l = len(m.TradeId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CounterAmount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CounterAmount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4941,6 +4951,25 @@ func (m *StatementEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TradeId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CounterAmount", wireType)
+			}
+			m.CounterAmount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CounterAmount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ type ledgerDay struct {
 //     is not negative.
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
-//     So it does in the set-offs of the close, on each ledger. In a trade, it pays one side and receives the other.
+//     So it does in the set-offs of the close, on each ledger. In a trade, it pays and receives the two amounts that both legs state.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
 	v := newDayVerifier(source)
 	for _, date := range dates {
@@ -179,6 +179,22 @@ func (d *ledgerDay) startPart(part *pb.AccountStatement) error {
 	return nil
 }
 
+// hashCycleEntry returns the term of entry in its element of cycleSums.
+func (v *dayVerifier) hashCycleEntry(participant string, entry *pb.StatementEntry) uint64 {
+	type exchange struct {
+		participant, tradeID       string
+		paidAmount, receivedAmount int64
+	}
+	switch {
+	case entry.TradeId == "":
+		return maphash.String(v.seed, participant) * uint64(entry.BalanceChange)
+	case entry.BalanceChange < 0:
+		return -maphash.Comparable(v.seed, exchange{participant, entry.TradeId, entry.Amount, entry.CounterAmount})
+	default:
+		return maphash.Comparable(v.seed, exchange{participant, entry.TradeId, entry.CounterAmount, entry.Amount})
+	}
+}
+
 func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) error {
 	if err := day.startPart(part); err != nil {
 		return err
@@ -198,12 +214,7 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		day.mirrorSum += maphash.Comparable(v.seed, paid) * uint64(change)
 		if entry.CycleId != "" {
 			cycleKey := maphash.String(v.seed, entry.CycleId)
-			weight := change
-			if entry.TradeId != "" {
-				// The two sides of a trade have different amounts, so only their presence is compared.
-				weight = min(max(change, -1), 1)
-			}
-			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(weight)
+			v.cycleSums[cycleKey] += v.hashCycleEntry(part.Participant, entry)
 		} else if entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID ||
 			entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED {
 			day.closeSetOffSum += maphash.String(v.seed, part.Participant) * uint64(change)

@@ -57,6 +57,40 @@ func (d *storedDay) encodeRecords(t *testing.T) {
 	require.NoError(t, writer.FinishDay(&pb.DaySeal{}))
 }
 
+func TestVerifyDaysComparesBothAmountsOfATrade(t *testing.T) {
+	// The issuer stands for the counterparty. Alice receives 10 on ledger 1, and pays 7 on ledger 2.
+	for name, testCase := range map[string]struct {
+		paidAmount, counterAmount int64
+		tradeID                   string
+	}{
+		"whole": {7, 10, "fx"}, "underpaid": {6, 10, "fx"}, "other counter amount": {7, 9, "fx"}, "other trade": {7, 10, "other"},
+	} {
+		first, second := newDay(1), newDay(1)
+		second.index.Ledger = 2
+		for _, side := range []struct {
+			day                   *storedDay
+			change, counterAmount int64
+			tradeID               string
+		}{{first, 10, 7, "fx"}, {second, -testCase.paidAmount, testCase.counterAmount, testCase.tradeID}} {
+			for account, change := range map[*pb.AccountStatement]int64{side.day.alice: side.change, side.day.issuer: -side.change} {
+				entry := account.Entries[0]
+				account.ClosingBalance = account.OpeningBalance + change
+				entry.Amount, entry.BalanceChange, entry.Balance = max(change, -change), change, account.ClosingBalance
+				entry.CycleId, entry.TradeId, entry.CounterAmount = "swap", side.tradeID, side.counterAmount
+			}
+			side.day.index.LedgerCount = 2
+			side.day.encodeRecords(t)
+		}
+		source := func(_ context.Context, _ string, ledger uint32, blockNumber int) ([]byte, error) {
+			return []*storedDay{first, second}[ledger-1].records[-blockNumber], nil
+		}
+		_, err := VerifyDays(t.Context(), source, dates[1:])
+		if (err == nil) != (name == "whole") || err != nil && !strings.Contains(err.Error(), "cycle_id=swap is not whole") {
+			t.Errorf("%s: VerifyDays returned %v, expected only a trade that is not whole to fail", name, err)
+		}
+	}
+}
+
 func TestVerifyDaysFindsEachFault(t *testing.T) {
 	for expected, corrupt := range map[string]func(first, second *storedDay){
 		"":                       func(_, _ *storedDay) {},

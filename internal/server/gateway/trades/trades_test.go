@@ -84,10 +84,10 @@ func TestCloseAndCancellationLeaveSidesTogether(t *testing.T) {
 	for account, err := range m.alice.IterateDayStatement(t.Context(), &pb.GetDayStatementRequest{}) {
 		require.NoError(t, err)
 		for _, entry := range account.Entries {
-			entries = append(entries, fmt.Sprint(account.Currency, " ", entry.BalanceChange, " ", entry.Reference, " ", entry.TradeId))
+			entries = append(entries, fmt.Sprint(account.Currency, " ", entry.BalanceChange, " ", entry.Reference, " ", entry.TradeId, " ", entry.CounterAmount))
 		}
 	}
-	if expected := []string{"USD -1085 trade fx fx", "EUR 1000 trade fx fx"}; !slices.Equal(entries, expected) {
+	if expected := []string{"USD -1085 trade fx fx 1000", "EUR 1000 trade fx fx 1085"}; !slices.Equal(entries, expected) {
 		t.Fatalf("the day's statement has entries=%q, expected %q", entries, expected)
 	}
 	m.RequireAudit(t)
