@@ -23,6 +23,14 @@ func (h *testHistory) addMatchedTrade(editTrade func(*pb.Trade)) *pb.Trade {
 	return trade
 }
 
+// addPendingTrade reports a trade with a pending slice and no leg, and again after durationMS.
+func (h *testHistory) addPendingTrade(durationMS int64) {
+	holdSlice := func(trade *pb.Trade) { trade.PendingSliceCount = 1 }
+	trade := h.addMatchedTrade(holdSlice)
+	h.nowMS += durationMS
+	h.addTradeEvent(trade, holdSlice)
+}
+
 // addTradeEvent reports an edited copy of trade.
 func (h *testHistory) addTradeEvent(trade *pb.Trade, editTrade func(*pb.Trade)) {
 	reported := proto.CloneOf(trade)

@@ -38,6 +38,8 @@ func TestAuditOfTruncatedHistory(t *testing.T) {
 			h.moveAllLegs(cycle, reserved, locked, claimed)
 			h.addOutcome(cycle, statusSettled)
 		}},
+		{"trade whose leg may precede the period", "", func(h *testHistory, _ *testCycle) { h.addPendingTrade(0) }},
+		{"trade whose leg never ends", "debt", func(h *testHistory, _ *testCycle) { h.addPendingTrade(maxLostTimeoutMS) }},
 		{"split cycle", "all_or_nothing", splitCycle},
 		{"money created", "balances", func(h *testHistory, _ *testCycle) {
 			h.addTransfer(1, "t", "p0", "p1", 5).PayerBalance++

@@ -49,11 +49,11 @@ func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
 	}
 	if len(advice.DueDeposits) > 0 {
 		fmt.Fprintln(writer, "\nThese deposits together pay everything that is due, without any receipt:")
-		writeCells(writer, "LEDGER", "CURRENCY", "DUE", "DEPOSIT")
+		writeCells(writer, "LEDGER", "CURRENCY", "DUE", "DEPOSIT", "AFTER AUTOMATIC MOVES")
 	}
 	for _, needed := range advice.DueDeposits {
 		writeCells(writer, needed.Ledger, s.getCurrency(needed.Ledger), s.formatAmount(needed.Ledger, needed.Due),
-			s.formatAmount(needed.Ledger, needed.Deposit))
+			s.formatAmount(needed.Ledger, needed.Deposit), s.formatAmount(needed.Ledger, needed.Deposit-needed.Movable))
 	}
 	if ageSeconds := advice.AgeMs / 1000; ageSeconds > 0 {
 		fmt.Fprintf(writer, "\nThis reflects the debts of %d s ago.\n", ageSeconds)

@@ -30,13 +30,13 @@ func newDayPreviewCommand() *cobra.Command {
 }
 
 func writeClosePreviews(s *session, writer io.Writer, previews []*pb.ClosePreview) {
-	writeCells(writer, "LEDGER", "CURRENCY", "PAID IN CASH", "PAID BY SET-OFF", "UNPAID DEBTS", "UNPAID", "DEBTORS")
+	writeCells(writer, "LEDGER", "CURRENCY", "PAID IN CASH", "PAID BY SET-OFF", "UNPAID DEBTS", "UNPAID", "DEBTORS", "MOVED")
 	hasShortfall := false
 	for _, preview := range previews {
 		ledger := preview.Ledger
 		writeCells(writer, ledger, s.getCurrency(ledger), s.formatAmount(ledger, preview.CashAmount),
 			s.formatAmount(ledger, preview.SetOffAmount), preview.UnpaidCount, s.formatAmount(ledger, preview.UnpaidAmount),
-			preview.UnpaidDebtorCount)
+			preview.UnpaidDebtorCount, s.formatAmount(ledger, preview.MovedAmount))
 		hasShortfall = hasShortfall || len(preview.Shortfalls) > 0
 	}
 	if hasShortfall {
@@ -52,6 +52,9 @@ func writeClosePreviews(s *session, writer io.Writer, previews []*pb.ClosePrevie
 	for _, preview := range previews {
 		if preview.Paused {
 			fmt.Fprintf(writer, "\nLedger %d is paused, so a close pays nothing on it.\n", preview.Ledger)
+		}
+		if preview.OmitsMoves {
+			fmt.Fprintf(writer, "\nLedger %d has too many accounts or unpaid debts for a preview of its moves, so a close may pay more.\n", preview.Ledger)
 		}
 	}
 }

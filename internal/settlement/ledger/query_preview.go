@@ -1,28 +1,15 @@
 package ledger
 
 import (
-	"cmp"
-	"math"
-	"slices"
+	"maps"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/clearing"
-	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/preview"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// previewRoundDebtCount debts are paid between two checks for the cancellation of a preview. Larger rounds are faster.
-const previewRoundDebtCount = 200_000
-
-// closePreview runs the rounds of a close on a copy of the due debts.
-type closePreview struct {
-	*pb.ClosePreview
-	book *clearing.MemoryBook
-	// shortfalls is indexed by account number.
-	shortfalls []pb.Shortfall
-}
 
 // previewClose copies no record while it holds up the ledger.
 func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
@@ -35,31 +22,54 @@ func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQuer
 	if excluded != compact.None {
 		result.Accounts = []*pb.Account{l.describeAccount(excluded)}
 	}
+	mayMoveCash := query.AcceptsRemainder && l.cashLegs.automaticCount > 0 && !message.Paused && !l.awaitsCompletion
+	providerUses := maps.Clone(l.cashLegs.providerUses)
 	return func(history machine.HistoryReader) error {
-		accountCount := state.accounts.GetCount()
-		preview := closePreview{message, clearing.NewMemoryBook(accountCount), make([]pb.Shortfall, accountCount)}
-		if err := preview.loadState(state, excluded, history); err != nil {
+		book := preview.NewBook(message, state.accounts.GetCount())
+		var accounts []*pb.PreviewAccount
+		if mayMoveCash && state.accounts.GetCount() <= preview.MaxRemainderAccounts {
+			accounts = state.listPreviewAccounts(excluded, providerUses)
+		}
+		if err := state.loadPreview(book, excluded, message.Paused, history); err != nil {
 			return err
 		}
-		err := preview.book.RunRounds(previewRoundDebtCount, func(payments []clearing.Payment) error {
-			preview.addPayments(payments)
-			return machine.AdmitScan(history)
-		})
-		if err == nil {
-			preview.listShortfalls(state.accounts, int(query.Limit))
-			result.ClosePreview = message
+		if err := book.PayDebts(func() error { return machine.AdmitScan(history) }); err != nil {
+			return err
 		}
-		return err
+		if mayMoveCash {
+			result.PreviewRemainder = book.BuildRemainder(accounts)
+		}
+		if result.PreviewRemainder == nil {
+			book.FinishSummary(state.accounts.GetName, int(query.Limit))
+		}
+		result.ClosePreview = message
+		return nil
 	}, nil
 }
 
-// loadState releases the views of state. excluded may be compact.None.
-func (p *closePreview) loadState(state *openState, excluded int32, history machine.HistoryReader) error {
-	defer state.releaseViews()
+// listPreviewAccounts returns each account's name, and what decides about its moves. excluded may be compact.None.
+func (s *openState) listPreviewAccounts(excluded int32, providerUses map[int32]providerUse) (listed []*pb.PreviewAccount) {
+	for number, source := range s.accounts.ListAccounts() {
+		account, settings := &pb.PreviewAccount{Shortfall: &pb.Shortfall{Participant: s.accounts.GetName(number)}}, s.accounts.GetSettings(number)
+		if listed = append(listed, account); number == excluded || source.IsSuspended() {
+			continue
+		}
+		account.CashReserve, account.MaxLegAmount = settings.GetCashReserve(), source.GetUnusedEscrowCap()
+		account.MovesAutomatically = isMovedAutomatically(settings, true)
+		if limit, use := settings.GetProviderLimit(), providerUses[number]; limit > 0 {
+			account.UnusedProviderLimit = new(limit - use.provided - use.pending)
+		}
+	}
+	return listed
+}
+
+// loadPreview releases the views. excluded may be compact.None.
+func (s *openState) loadPreview(book *preview.Book, excluded int32, isPaused bool, history machine.HistoryReader) error {
+	defer s.releaseViews()
 	var payers, payees clearing.AccountSet
-	for number, account := range state.accounts.ListAccounts() {
-		p.book.Funds[number] = account.GetFreeFunds()
-		if number != excluded && isPayableBy(account) && !p.Paused {
+	for number, account := range s.accounts.ListAccounts() {
+		book.Funds[number] = account.GetFreeFunds()
+		if number != excluded && isPayableBy(account) && !isPaused {
 			payers.AddAccount(number)
 		}
 		if number != excluded && isPayableTo(account) {
@@ -67,59 +77,17 @@ func (p *closePreview) loadState(state *openState, excluded int32, history machi
 		}
 	}
 	pacer := scanPacer{history: history}
-	for source := range state.obligations.ListFrom(0, debts.Filter{}) {
+	for source := range s.obligations.ListFrom(0, debts.Filter{}) {
 		if err := pacer.admitStep(); err != nil {
 			return err
 		}
 		switch debt := describeDebt(source); {
 		case debt.Amount == 0 || source.HasFlag(debts.FlagNotDue):
 		case source.IsEligible() && payers.HasAccount(debt.Debtor) && payees.HasAccount(debt.Creditor):
-			p.book.AddDebt(debt)
+			book.AddDebt(debt)
 		default:
-			p.addUnpaid(debt)
-			addCapped(&p.shortfalls[debt.Debtor].BlockedAmount, debt.Amount)
+			book.AddBlockedDebt(debt)
 		}
 	}
 	return nil
 }
-
-func (p *closePreview) addPayments(payments []clearing.Payment) {
-	for _, payment := range payments {
-		if payment.IsSetOff {
-			addCapped(&p.SetOffAmount, payment.Amount)
-		} else {
-			addCapped(&p.CashAmount, payment.Amount)
-		}
-	}
-}
-
-func (p *closePreview) addUnpaid(debt clearing.Debt) {
-	p.UnpaidCount++
-	p.shortfalls[debt.Debtor].UnpaidCount++
-	addCapped(&p.UnpaidAmount, debt.Amount)
-	addCapped(&p.shortfalls[debt.Debtor].UnpaidAmount, debt.Amount)
-	addCapped(&p.shortfalls[debt.Creditor].UnpaidReceivable, debt.Amount)
-}
-
-// listShortfalls follows the last round.
-func (p *closePreview) listShortfalls(names accounts.NameSource, limit int) {
-	for number, owed := range p.book.Debts {
-		for _, debt := range owed {
-			if debt.Amount > 0 {
-				p.addUnpaid(debt)
-			}
-		}
-		if shortfall := &p.shortfalls[number]; shortfall.UnpaidCount > 0 {
-			shortfall.Participant = names.GetName(int32(number))
-			p.Shortfalls = append(p.Shortfalls, shortfall)
-		}
-	}
-	slices.SortStableFunc(p.Shortfalls, func(left, right *pb.Shortfall) int {
-		return cmp.Compare(right.UnpaidAmount, left.UnpaidAmount)
-	})
-	p.UnpaidDebtorCount = uint64(len(p.Shortfalls))
-	p.Shortfalls = p.Shortfalls[:min(len(p.Shortfalls), limit)]
-}
-
-// addCapped takes an amount that is not negative.
-func addCapped(sum *int64, amount int64) { *sum += min(amount, math.MaxInt64-*sum) }

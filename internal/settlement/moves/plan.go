@@ -13,6 +13,9 @@ import (
 // request ID gets a final outcome by the usual path.
 const absentProvider = "$provider"
 
+// MaxCloseRounds bounds a close. A day of 3 million debts takes about 40; see journal/decisions/moves.md.
+const MaxCloseRounds = 100
+
 // The first netRoundCount rounds of a close leave debts to the receipts that cover them, so the providers need less.
 const netRoundCount = 10
 

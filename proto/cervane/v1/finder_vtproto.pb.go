@@ -744,6 +744,11 @@ func (m *DueDeposit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Movable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Movable))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Deposit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deposit))
 		i--
@@ -1120,6 +1125,9 @@ func (m *DueDeposit) SizeVT() (n int) {
 	}
 	if m.Deposit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deposit))
+	}
+	if m.Movable != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Movable))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3068,6 +3076,25 @@ func (m *DueDeposit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Deposit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Movable", wireType)
+			}
+			m.Movable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Movable |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5445,13 +5445,14 @@ type LedgerQueryResult struct {
 	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
 	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// For a status query: the version of the latest entry. A replica of release 0.4.0 leaves it 0.
-	Version       uint32           `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
-	ClaimedSwaps  []*SwapTerms     `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
-	ClosePreview  *ClosePreview    `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3" json:"close_preview,omitempty"`
-	Trades        []*Trade         `protobuf:"bytes,260,rep,name=trades,proto3" json:"trades,omitempty"`
-	Liquidity     *LiquidityResult `protobuf:"bytes,261,opt,name=liquidity,proto3" json:"liquidity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version          uint32            `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	ClaimedSwaps     []*SwapTerms      `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
+	ClosePreview     *ClosePreview     `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3" json:"close_preview,omitempty"`
+	PreviewRemainder *PreviewRemainder `protobuf:"bytes,301,opt,name=preview_remainder,json=previewRemainder,proto3" json:"preview_remainder,omitempty"`
+	Trades           []*Trade          `protobuf:"bytes,260,rep,name=trades,proto3" json:"trades,omitempty"`
+	Liquidity        *LiquidityResult  `protobuf:"bytes,261,opt,name=liquidity,proto3" json:"liquidity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
@@ -5767,6 +5768,13 @@ func (x *LedgerQueryResult) GetClaimedSwaps() []*SwapTerms {
 func (x *LedgerQueryResult) GetClosePreview() *ClosePreview {
 	if x != nil {
 		return x.ClosePreview
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetPreviewRemainder() *PreviewRemainder {
+	if x != nil {
+		return x.PreviewRemainder
 	}
 	return nil
 }
@@ -6842,7 +6850,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbc\x11\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x88\x12\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6887,7 +6895,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
 	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\x12>\n" +
-	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12*\n" +
+	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12J\n" +
+	"\x11preview_remainder\x18\xad\x02 \x01(\v2\x1c.cervane.v1.PreviewRemainderR\x10previewRemainder\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
 	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xfd\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
@@ -7084,8 +7093,9 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*Payout)(nil),                      // 104: cervane.v1.Payout
 	(*DerivedRefusal)(nil),              // 105: cervane.v1.DerivedRefusal
 	(*ClosePreview)(nil),                // 106: cervane.v1.ClosePreview
-	(*LiquidityResult)(nil),             // 107: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 108: cervane.v1.CycleStatus
+	(*PreviewRemainder)(nil),            // 107: cervane.v1.PreviewRemainder
+	(*LiquidityResult)(nil),             // 108: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 109: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -7217,22 +7227,23 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	22,  // 126: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
 	90,  // 127: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
 	106, // 128: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	85,  // 129: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	107, // 130: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	65,  // 131: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 132: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	63,  // 133: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	82,  // 134: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	108, // 135: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	90,  // 136: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	64,  // 137: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	91,  // 138: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	81,  // 139: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	140, // [140:140] is the sub-list for method output_type
-	140, // [140:140] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	107, // 129: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	85,  // 130: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	108, // 131: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	65,  // 132: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 133: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	63,  // 134: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	82,  // 135: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	109, // 136: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	90,  // 137: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	64,  // 138: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	91,  // 139: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	81,  // 140: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }

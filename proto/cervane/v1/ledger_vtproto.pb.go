@@ -5222,6 +5222,18 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.PreviewRemainder != nil {
+		size, err := m.PreviewRemainder.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.ClosePreview != nil {
 		size, err := m.ClosePreview.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8788,6 +8800,10 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 	}
 	if m.ClosePreview != nil {
 		l = m.ClosePreview.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviewRemainder != nil {
+		l = m.PreviewRemainder.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.NotDuePairs) > 0 {
@@ -22437,6 +22453,42 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 				m.ClosePreview = &ClosePreview{}
 			}
 			if err := m.ClosePreview.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviewRemainder", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PreviewRemainder == nil {
+				m.PreviewRemainder = &PreviewRemainder{}
+			}
+			if err := m.PreviewRemainder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

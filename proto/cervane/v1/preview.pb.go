@@ -148,7 +148,7 @@ func (x *GetClosePreviewResponse) GetUnreachableLedgers() []uint32 {
 }
 
 // ClosePreview covers the debts of one ledger that are due at time_ms, without the parts that cycles in flight have
-// reserved. It assumes that no further cycle or move of funds settles. Sums stop at 2^63 - 1.
+// reserved. It includes the close's automatic moves, and assumes that no further cycle settles. Sums stop at 2^63 - 1.
 type ClosePreview struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ledger       uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -162,7 +162,11 @@ type ClosePreview struct {
 	// The debtors with the largest unpaid_amount, largest first.
 	Shortfalls []*Shortfall `protobuf:"bytes,8,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	// A close pays nothing on a ledger that an operator has paused.
-	Paused        bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The cash that changes hands on this ledger in automatic moves.
+	MovedAmount int64 `protobuf:"varint,10,opt,name=moved_amount,json=movedAmount,proto3" json:"moved_amount,omitempty"`
+	// The ledger has over 200,000 accounts, or over 500,000 debts that its own funds leave unpaid, so its moves are not computed.
+	OmitsMoves    bool `protobuf:"varint,11,opt,name=omits_moves,json=omitsMoves,proto3" json:"omits_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +264,20 @@ func (x *ClosePreview) GetPaused() bool {
 	return false
 }
 
+func (x *ClosePreview) GetMovedAmount() int64 {
+	if x != nil {
+		return x.MovedAmount
+	}
+	return 0
+}
+
+func (x *ClosePreview) GetOmitsMoves() bool {
+	if x != nil {
+		return x.OmitsMoves
+	}
+	return false
+}
+
 type Shortfall struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Participant  string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -342,8 +360,10 @@ type ClosePreviewQuery struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	WithoutParticipant string                 `protobuf:"bytes,1,opt,name=without_participant,json=withoutParticipant,proto3" json:"without_participant,omitempty"`
 	Limit              uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Lets a ledger on which a close may move cash answer with a PreviewRemainder.
+	AcceptsRemainder bool `protobuf:"varint,3,opt,name=accepts_remainder,json=acceptsRemainder,proto3" json:"accepts_remainder,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClosePreviewQuery) Reset() {
@@ -390,6 +410,172 @@ func (x *ClosePreviewQuery) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ClosePreviewQuery) GetAcceptsRemainder() bool {
+	if x != nil {
+		return x.AcceptsRemainder
+	}
+	return false
+}
+
+// PreviewRemainder is what a ledger's own funds leave unpaid. The ClosePreview beside it has no shortfalls, and counts
+// only the blocked debts as unpaid.
+type PreviewRemainder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexed by account number.
+	Accounts []*PreviewAccount `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// One element of each for a debt that funds could pay. A debtor's debts are in the order of their payment.
+	Debtors       []int32 `protobuf:"varint,2,rep,packed,name=debtors,proto3" json:"debtors,omitempty"`
+	Creditors     []int32 `protobuf:"varint,3,rep,packed,name=creditors,proto3" json:"creditors,omitempty"`
+	Amounts       []int64 `protobuf:"varint,4,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviewRemainder) Reset() {
+	*x = PreviewRemainder{}
+	mi := &file_cervane_v1_preview_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewRemainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewRemainder) ProtoMessage() {}
+
+func (x *PreviewRemainder) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_preview_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewRemainder.ProtoReflect.Descriptor instead.
+func (*PreviewRemainder) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_preview_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PreviewRemainder) GetAccounts() []*PreviewAccount {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *PreviewRemainder) GetDebtors() []int32 {
+	if x != nil {
+		return x.Debtors
+	}
+	return nil
+}
+
+func (x *PreviewRemainder) GetCreditors() []int32 {
+	if x != nil {
+		return x.Creditors
+	}
+	return nil
+}
+
+func (x *PreviewRemainder) GetAmounts() []int64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+type PreviewAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has the account's name, and its blocked debts.
+	Shortfall *Shortfall `protobuf:"bytes,1,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	FreeFunds int64      `protobuf:"varint,2,opt,name=free_funds,json=freeFunds,proto3" json:"free_funds,omitempty"`
+	// A move leaves cash_reserve in the account, and takes at most max_leg_amount.
+	CashReserve        int64 `protobuf:"varint,3,opt,name=cash_reserve,json=cashReserve,proto3" json:"cash_reserve,omitempty"`
+	MaxLegAmount       int64 `protobuf:"varint,4,opt,name=max_leg_amount,json=maxLegAmount,proto3" json:"max_leg_amount,omitempty"`
+	MovesAutomatically bool  `protobuf:"varint,5,opt,name=moves_automatically,json=movesAutomatically,proto3" json:"moves_automatically,omitempty"`
+	// Set for a provider: limit - provided - pending.
+	UnusedProviderLimit *int64 `protobuf:"varint,6,opt,name=unused_provider_limit,json=unusedProviderLimit,proto3,oneof" json:"unused_provider_limit,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PreviewAccount) Reset() {
+	*x = PreviewAccount{}
+	mi := &file_cervane_v1_preview_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewAccount) ProtoMessage() {}
+
+func (x *PreviewAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_preview_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewAccount.ProtoReflect.Descriptor instead.
+func (*PreviewAccount) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_preview_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PreviewAccount) GetShortfall() *Shortfall {
+	if x != nil {
+		return x.Shortfall
+	}
+	return nil
+}
+
+func (x *PreviewAccount) GetFreeFunds() int64 {
+	if x != nil {
+		return x.FreeFunds
+	}
+	return 0
+}
+
+func (x *PreviewAccount) GetCashReserve() int64 {
+	if x != nil {
+		return x.CashReserve
+	}
+	return 0
+}
+
+func (x *PreviewAccount) GetMaxLegAmount() int64 {
+	if x != nil {
+		return x.MaxLegAmount
+	}
+	return 0
+}
+
+func (x *PreviewAccount) GetMovesAutomatically() bool {
+	if x != nil {
+		return x.MovesAutomatically
+	}
+	return false
+}
+
+func (x *PreviewAccount) GetUnusedProviderLimit() int64 {
+	if x != nil && x.UnusedProviderLimit != nil {
+		return *x.UnusedProviderLimit
+	}
+	return 0
+}
+
 var File_cervane_v1_preview_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_preview_proto_rawDesc = "" +
@@ -403,7 +589,7 @@ const file_cervane_v1_preview_proto_rawDesc = "" +
 	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\"~\n" +
 	"\x17GetClosePreviewResponse\x122\n" +
 	"\aledgers\x18\x01 \x03(\v2\x18.cervane.v1.ClosePreviewR\aledgers\x12/\n" +
-	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\"\xcd\x02\n" +
+	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\"\x91\x03\n" +
 	"\fClosePreview\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1f\n" +
@@ -416,16 +602,35 @@ const file_cervane_v1_preview_proto_rawDesc = "" +
 	"\n" +
 	"shortfalls\x18\b \x03(\v2\x15.cervane.v1.ShortfallR\n" +
 	"shortfalls\x12\x16\n" +
-	"\x06paused\x18\t \x01(\bR\x06paused\"\xc9\x01\n" +
+	"\x06paused\x18\t \x01(\bR\x06paused\x12!\n" +
+	"\fmoved_amount\x18\n" +
+	" \x01(\x03R\vmovedAmount\x12\x1f\n" +
+	"\vomits_moves\x18\v \x01(\bR\n" +
+	"omitsMoves\"\xc9\x01\n" +
 	"\tShortfall\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12#\n" +
 	"\runpaid_amount\x18\x02 \x01(\x03R\funpaidAmount\x12!\n" +
 	"\funpaid_count\x18\x03 \x01(\x04R\vunpaidCount\x12%\n" +
 	"\x0eblocked_amount\x18\x04 \x01(\x03R\rblockedAmount\x12+\n" +
-	"\x11unpaid_receivable\x18\x05 \x01(\x03R\x10unpaidReceivable\"Z\n" +
+	"\x11unpaid_receivable\x18\x05 \x01(\x03R\x10unpaidReceivable\"\x87\x01\n" +
 	"\x11ClosePreviewQuery\x12/\n" +
 	"\x13without_participant\x18\x01 \x01(\tR\x12withoutParticipant\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limitB\x9e\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12+\n" +
+	"\x11accepts_remainder\x18\x03 \x01(\bR\x10acceptsRemainder\"\x9c\x01\n" +
+	"\x10PreviewRemainder\x126\n" +
+	"\baccounts\x18\x01 \x03(\v2\x1a.cervane.v1.PreviewAccountR\baccounts\x12\x18\n" +
+	"\adebtors\x18\x02 \x03(\x05R\adebtors\x12\x1c\n" +
+	"\tcreditors\x18\x03 \x03(\x05R\tcreditors\x12\x18\n" +
+	"\aamounts\x18\x04 \x03(\x03R\aamounts\"\xb1\x02\n" +
+	"\x0ePreviewAccount\x123\n" +
+	"\tshortfall\x18\x01 \x01(\v2\x15.cervane.v1.ShortfallR\tshortfall\x12\x1d\n" +
+	"\n" +
+	"free_funds\x18\x02 \x01(\x03R\tfreeFunds\x12!\n" +
+	"\fcash_reserve\x18\x03 \x01(\x03R\vcashReserve\x12$\n" +
+	"\x0emax_leg_amount\x18\x04 \x01(\x03R\fmaxLegAmount\x12/\n" +
+	"\x13moves_automatically\x18\x05 \x01(\bR\x12movesAutomatically\x127\n" +
+	"\x15unused_provider_limit\x18\x06 \x01(\x03H\x00R\x13unusedProviderLimit\x88\x01\x01B\x18\n" +
+	"\x16_unused_provider_limitB\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fPreviewProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -442,22 +647,26 @@ func file_cervane_v1_preview_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_preview_proto_rawDescData
 }
 
-var file_cervane_v1_preview_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cervane_v1_preview_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cervane_v1_preview_proto_goTypes = []any{
 	(*GetClosePreviewRequest)(nil),  // 0: cervane.v1.GetClosePreviewRequest
 	(*GetClosePreviewResponse)(nil), // 1: cervane.v1.GetClosePreviewResponse
 	(*ClosePreview)(nil),            // 2: cervane.v1.ClosePreview
 	(*Shortfall)(nil),               // 3: cervane.v1.Shortfall
 	(*ClosePreviewQuery)(nil),       // 4: cervane.v1.ClosePreviewQuery
+	(*PreviewRemainder)(nil),        // 5: cervane.v1.PreviewRemainder
+	(*PreviewAccount)(nil),          // 6: cervane.v1.PreviewAccount
 }
 var file_cervane_v1_preview_proto_depIdxs = []int32{
 	2, // 0: cervane.v1.GetClosePreviewResponse.ledgers:type_name -> cervane.v1.ClosePreview
 	3, // 1: cervane.v1.ClosePreview.shortfalls:type_name -> cervane.v1.Shortfall
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: cervane.v1.PreviewRemainder.accounts:type_name -> cervane.v1.PreviewAccount
+	3, // 3: cervane.v1.PreviewAccount.shortfall:type_name -> cervane.v1.Shortfall
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_preview_proto_init() }
@@ -465,13 +674,14 @@ func file_cervane_v1_preview_proto_init() {
 	if File_cervane_v1_preview_proto != nil {
 		return
 	}
+	file_cervane_v1_preview_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_preview_proto_rawDesc), len(file_cervane_v1_preview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,10 +110,11 @@
 /** @typedef {{message: string, ledger: number, debtor: string, obligationId: string}} Blocker */
 /** @typedef {{cause: string, message: string, blockers: Blocker[], cycle: ExplainedHop[]}} Explanation */
 /** @typedef {{options: {ledger: number, deposit: string, cleared: string, estimatedCleared: string}[], truncated: boolean, ageMs: number, dueDeposits: DueDeposit[]}} FundingAdvice */
-/** @typedef {{ledger: number, due: string, deposit: string}} DueDeposit */
+/** @typedef {{ledger: number, due: string, deposit: string, movable: string}} DueDeposit */
 /** @typedef {{unpaidCount: number} & Record<'participant' | 'unpaidAmount' | 'blockedAmount' | 'unpaidReceivable', string>} Shortfall */
 /** @typedef {Record<'ledger' | 'timeMs' | 'unpaidCount' | 'unpaidDebtorCount', number>} PreviewCounts */
-/** @typedef {PreviewCounts & Record<'cashAmount' | 'setOffAmount' | 'unpaidAmount', string> & {paused: boolean, shortfalls: Shortfall[]}} ClosePreview */
+/** @typedef {PreviewCounts & PreviewAmounts & {paused: boolean, omitsMoves: boolean, shortfalls: Shortfall[]}} ClosePreview */
+/** @typedef {Record<'cashAmount' | 'setOffAmount' | 'unpaidAmount' | 'movedAmount', string>} PreviewAmounts */
 
 /** @typedef {{obligationId: string, amount: string, purpose?: {tradeId: string} | null}} Allocation */
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: Allocation[]}} Leg */

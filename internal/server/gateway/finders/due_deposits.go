@@ -6,44 +6,95 @@ import (
 
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/moves"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// ledgerNeed is a participant's position on one ledger. Its deposit may be 0 or less.
+type ledgerNeed struct {
+	*pb.DueDeposit
+	currency string
+	// liquidity has the providers and the participant's position, or is nil if the account takes part in no automatic move.
+	liquidity *pb.LiquidityResult
+}
+
 // listDueDeposits returns pb.FundingAdvice.due_deposits, and the ledgers that do not answer.
-func (s *Service) listDueDeposits(ctx context.Context, participant string) (paging.Page[*pb.DueDeposit], *pb.Error) {
-	var sources []paging.Source[*pb.DueDeposit]
+func (s *Service) listDueDeposits(ctx context.Context, participant string) (deposits []*pb.DueDeposit, unreachable []uint32, _ *pb.Error) {
+	var sources []paging.Source[ledgerNeed]
 	for _, ledger := range s.groups.ListLedgers() {
-		sources = append(sources, paging.Source[*pb.DueDeposit]{
-			Group: ledger.Number, Read: func(ctx context.Context, _ []byte) ([]*pb.DueDeposit, []byte, *pb.Error) {
-				deposits, err := readDueDeposit(ctx, ledger, participant)
-				return deposits, nil, err
+		sources = append(sources, paging.Source[ledgerNeed]{
+			Group: ledger.Number, Read: func(ctx context.Context, _ []byte) ([]ledgerNeed, []byte, *pb.Error) {
+				needs, err := readLedgerNeed(ctx, ledger, participant)
+				return needs, nil, err
 			},
 		})
 	}
-	return paging.ReadAllSources(ctx, sources, true)
+	page, err := paging.ReadAllSources(ctx, sources, true)
+	receipts := sumMoveReceipts(page.Items, participant)
+	for _, need := range page.Items {
+		if need.Due > 0 && need.Deposit > 0 {
+			need.Movable, deposits = min(receipts[need.Ledger], need.Deposit), append(deposits, need.DueDeposit)
+		}
+	}
+	return deposits, page.UnreachableGroups, err
 }
 
-// readDueDeposit returns at most one element. It reads the debts before the funds, so that a payment between the two
-// reads can only raise the result.
-func readDueDeposit(ctx context.Context, ledger *groupclient.Ledger, participant string) ([]*pb.DueDeposit, *pb.Error) {
+// sumMoveReceipts returns, by ledger, what automatic moves with the providers alone would bring participant.
+func sumMoveReceipts(needs []ledgerNeed, participant string) map[uint32]int64 {
+	books, receipts := map[string]moves.Book{}, map[uint32]int64{}
+	for _, need := range needs {
+		if books[need.currency] == nil {
+			books[need.currency] = moves.Book{}
+		}
+		if need.liquidity.GetAcceptsLegs() {
+			books[need.currency][need.Ledger] = need.liquidity
+		}
+	}
+	for _, book := range books {
+		for _, planned := range moves.PlanDayMoves(book) {
+			for _, leg := range planned.Legs {
+				if leg.Payee == participant {
+					receipts[leg.Ledger] += planned.Amount
+				}
+			}
+		}
+	}
+	return receipts
+}
+
+// readLedgerNeed returns at most one element. It reads the debts before the funds, so that a payment between the two
+// reads can only raise the deposit.
+func readLedgerNeed(ctx context.Context, ledger *groupclient.Ledger, participant string) ([]ledgerNeed, *pb.Error) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{Participant: participant}}}
 	result, err := ledger.ExecuteQuery(ctx, query)
-	payable := result.GetPosition().GetPayable()
-	due := payable.GetDue() - payable.GetHeldDue() - payable.GetPending()
-	if err != nil || due <= 0 {
+	if err != nil {
 		return nil, err
 	}
-	if result, err = ledger.ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: participant})); err != nil {
+	payable := result.GetPosition().GetPayable()
+	due := max(payable.GetDue()-payable.GetHeldDue()-payable.GetPending(), 0)
+	result, err = ledger.ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: participant}))
+	if len(result.GetAccounts()) == 0 {
 		return nil, err
 	}
 	account := result.Accounts[0]
-	deposit := due - (account.Balance - account.Reserved)
+	freeFunds, reserve := account.Balance-account.Reserved, account.Settings.GetCashReserve()
+	need := ledgerNeed{DueDeposit: &pb.DueDeposit{Ledger: ledger.Number, Due: due, Deposit: due - freeFunds}, currency: ledger.Currency}
 	if account.Settings.GetIntradayPayments() {
-		reserve := account.Settings.GetCashReserve()
-		deposit = min(deposit, math.MaxInt64-reserve) + reserve
+		need.Deposit = min(need.Deposit, math.MaxInt64-reserve) + reserve
 	}
-	if deposit <= 0 {
-		return nil, nil
+	if isMovedAutomatically(account) {
+		if result, err = ledger.ReadLiquidity(ctx, &pb.LiquidityQuery{}); err != nil {
+			return nil, err
+		}
+		need.liquidity = result.Liquidity
+		need.liquidity.Positions = []*pb.CashPosition{{Participant: participant, Funds: max(freeFunds-reserve, 0), Payable: due}}
 	}
-	return []*pb.DueDeposit{{Ledger: ledger.Number, Due: due, Deposit: deposit}}, nil
+	return []ledgerNeed{need}, nil
+}
+
+// isMovedAutomatically counts a close's moves only with a mandate, without which the close pays none of the account's debts.
+func isMovedAutomatically(account *pb.Account) bool {
+	mode := account.Settings.GetAutomaticMoves()
+	return !account.Suspended &&
+		(mode == pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS || mode == pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE && !account.SelfLocking)
 }

@@ -32,13 +32,13 @@ func (s *Service) GetFundingAdvice(
 	if err != nil {
 		return nil, err
 	}
-	deposits, err := s.listDueDeposits(ctx, request.Participant)
+	deposits, unreachable, err := s.listDueDeposits(ctx, request.Participant)
 	if err != nil {
 		return nil, err
 	}
-	unreachable := slices.Concat(advice.UnreachableLedgers, deposits.UnreachableGroups)
+	unreachable = slices.Concat(advice.UnreachableLedgers, unreachable)
 	slices.Sort(unreachable)
-	advice.DueDeposits, advice.UnreachableLedgers = deposits.Items, slices.Compact(unreachable)
+	advice.DueDeposits, advice.UnreachableLedgers = deposits, slices.Compact(unreachable)
 	return advice, nil
 }
 

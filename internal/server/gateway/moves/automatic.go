@@ -30,8 +30,6 @@ const (
 	// maxBatchSwaps of maxSwapsInFlight are submitted together. The latter leaves a shard room for found cycles.
 	maxBatchSwaps, maxSwapsInFlight = 1000, 20_000
 
-	// maxCloseRounds bounds a close. A day of 3 million debts takes about 40; see journal/decisions/moves.md.
-	maxCloseRounds = 100
 	// maxCloseStall is how long a close repeats moves of which none settles, as while a shard is down.
 	maxCloseStall = time.Minute
 	// maxCloseWait is how long a close without a move to make waits for the funds of open legs.
@@ -191,7 +189,7 @@ func (s *Service) runCloseRounds(
 		} else if moves.MayChange(book) {
 			maxIdle = maxCloseWait
 		}
-		if roundCount == maxCloseRounds || time.Since(progressAt) >= maxIdle {
+		if roundCount == moves.MaxCloseRounds || time.Since(progressAt) >= maxIdle {
 			s.logger.Info("the moves of a close have ended", "currency", ledgers[0].Currency, "round_count", roundCount,
 				"swap_count", swapCount, "unsettled_swap_count", len(swaps), "duration", time.Since(startedAt))
 			return nil

@@ -2,6 +2,7 @@ package moves_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -117,6 +118,22 @@ func TestCloseMovesCashAlongChain(t *testing.T) {
 	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE, chain...)
 	addProvider(t, f, 100, 100, 1, 2, 3)
 
+	expectPreview := func(withoutParticipant, expected string) {
+		t.Helper()
+		preview, err := f.Operator.GetClosePreview(t.Context(), &pb.GetClosePreviewRequest{WithoutParticipant: withoutParticipant})
+		var actual []string
+		for _, ledger := range preview.GetLedgers() {
+			actual = append(actual, fmt.Sprintf("paid=%d moved=%d unpaid=%d", ledger.CashAmount, ledger.MovedAmount, ledger.UnpaidAmount))
+			for _, shortfall := range ledger.Shortfalls {
+				actual = append(actual, shortfall.Participant)
+			}
+		}
+		if fmt.Sprint(actual) != expected {
+			t.Errorf("without_participant=%q gives preview=%v and error=%v, expected %s", withoutParticipant, actual, err, expected)
+		}
+	}
+	expectPreview("", "[paid=200 moved=300 unpaid=0 paid=100 moved=200 unpaid=50 passive paid=100 moved=300 unpaid=0]")
+	expectPreview("bank", "[paid=0 moved=0 unpaid=200 a d paid=0 moved=0 unpaid=150 b passive paid=0 moved=0 unpaid=100 c]")
 	day := f.CloseDay(t, time.Now().UTC().Format(time.DateOnly), true)
 	var unpaidCounts []uint64
 	for _, ledger := range day.Ledgers {
@@ -139,6 +156,62 @@ func TestCloseMovesCashAlongChain(t *testing.T) {
 		t.Fatalf("the day's statement has entries=%q, expected %q", references, expected)
 	}
 	f.RequireAudit(t)
+}
+
+func TestPreviewEqualsACloseWithMoves(t *testing.T) {
+	t.Parallel()
+	const memberCount, debtCount = 30, 600
+	f, random := apitest.StartFixture(t, apitest.SingleProcessGroups...), rand.New(rand.NewPCG(1, 2))
+	var names []string
+	var writes []*pb.Write
+	for index := range memberCount {
+		names = append(names, fmt.Sprint("member-", index))
+		writes = append(writes, apitest.NewDeposit(1+random.Uint32N(3), names[index], names[index], 1+random.Int64N(2000)))
+	}
+	for index := range debtCount {
+		debtor := random.IntN(memberCount)
+		creditor := (debtor + 1 + random.IntN(memberCount-1)) % memberCount
+		writes = append(writes, apitest.NewPost(1+random.Uint32N(3), names[debtor], fmt.Sprint(index), names[creditor], 1+random.Int64N(500)))
+	}
+	for ledger := range uint32(3) {
+		writes = append(writes, apitest.NewSettings(ledger+1, names[0], &pb.AccountSettings{CashReserve: new(int64(300))}))
+	}
+	f.ApplyWrites(t, writes...)
+	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE, names[:memberCount-5]...)
+	addProvider(t, f, 900, 600, 1, 2, 3)
+	preview, err := f.Operator.GetClosePreview(t.Context(), &pb.GetClosePreviewRequest{})
+	require.NoError(t, err)
+	for index, closed := range f.CloseDay(t, time.Now().UTC().Format(time.DateOnly), true).Ledgers {
+		if expected := preview.Ledgers[index]; expected.MovedAmount == 0 || closed.Totals.UnpaidCount != expected.UnpaidCount ||
+			closed.Totals.UnpaidAmount != expected.UnpaidAmount {
+			t.Errorf("the close has totals={%v}, expected moves and those of preview={%v}", closed.Totals, expected)
+		}
+	}
+}
+
+func TestAdviceCountsTheCashThatMovesWouldBring(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger.3.currency=EUR")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 130), apitest.NewDeposit(3, "alice", "alice", 1000),
+		apitest.NewPost(1, "alice", "x", "bob", 40), apitest.NewPost(2, "alice", "x", "bob", 200))
+	expectMovable := func(expected int64) {
+		t.Helper()
+		var advice *pb.FundingAdvice
+		clustertest.WaitUntil(t, func() (err error) {
+			advice, err = f.Operator.GetFundingAdvice(t.Context(), &pb.GetFundingAdviceRequest{Participant: "alice"})
+			return err
+		})
+		if deposits := advice.DueDeposits; len(deposits) != 1 || deposits[0].Deposit != 200 || deposits[0].Movable != expected {
+			t.Errorf("due_deposits=%v, expected deposit=200 with movable=%d", deposits, expected)
+		}
+	}
+	addProvider(t, f, 1000, 60, 1, 2, 3)
+	expectMovable(0)
+	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE, "alice")
+	expectMovable(60)
+	raisedLimit := apitest.NewSettings(2, "bank", &pb.AccountSettings{ProviderLimit: new(int64(1000))})
+	f.ApplyWrites(t, raisedLimit)
+	expectMovable(90)
 }
 
 func TestOperatorsMoveIsListedAndRepeatsItsVerdictAfterExpiry(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/preview"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -27,8 +28,9 @@ func (s *Service) GetClosePreview(ctx context.Context, request *pb.GetClosePrevi
 	if request.Limit > maxShortfallCount {
 		return nil, pb.NewError(apierror.InvalidArgument, "limit=%d, expected at most %d", request.Limit, maxShortfallCount)
 	}
+	limit := cmp.Or(request.Limit, defaultShortfallCount)
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_ClosePreview{ClosePreview: &pb.ClosePreviewQuery{
-		WithoutParticipant: request.WithoutParticipant, Limit: cmp.Or(request.Limit, defaultShortfallCount),
+		WithoutParticipant: request.WithoutParticipant, Limit: limit, AcceptsRemainder: true,
 	}}}
 	results := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.LedgerQueryResult {
 		result, err := ledger.ExecuteQuery(ctx, query)
@@ -39,10 +41,14 @@ func (s *Service) GetClosePreview(ctx context.Context, request *pb.GetClosePrevi
 		return result
 	})
 	response, hasExcluded := &pb.GetClosePreviewResponse{}, false
+	remaindersByCurrency := map[string][]*pb.LedgerQueryResult{}
 	for index, result := range results {
 		switch {
 		case result.Error == nil:
 			response.Ledgers, hasExcluded = append(response.Ledgers, result.ClosePreview), hasExcluded || len(result.Accounts) > 0
+			if currency := ledgers[index].Currency; result.PreviewRemainder != nil {
+				remaindersByCurrency[currency] = append(remaindersByCurrency[currency], result)
+			}
 		case request.AllowPartial && result.Error.Retryable:
 			response.UnreachableLedgers = append(response.UnreachableLedgers, ledgers[index].Number)
 		default:
@@ -53,6 +59,11 @@ func (s *Service) GetClosePreview(ctx context.Context, request *pb.GetClosePrevi
 	if request.WithoutParticipant != "" && !hasExcluded {
 		return nil, pb.NewError(apierror.NotFound,
 			"without_participant=%.64q has no account on a selected ledger that has answered", request.WithoutParticipant)
+	}
+	for _, remainders := range remaindersByCurrency {
+		if err := preview.RunMoves(ctx, remainders, int(limit)); err != nil {
+			return nil, err
+		}
 	}
 	return response, nil
 }

@@ -1,17 +1,25 @@
 package accounts
 
-import pb "github.com/cervane/cervane/proto/cervane/v1"
+import (
+	"math"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 // GetLegFunds returns what one new leg could take from the account, which has settings, or -1 if it is suspended.
 func (a *Account) GetLegFunds(settings *pb.AccountSettings) int64 {
 	if a.suspended {
 		return -1
 	}
-	funds := a.GetFreeFunds() - settings.GetCashReserve()
-	if a.escrowCap > 0 {
-		funds = min(funds, a.escrowCap-a.reserved-a.escrowed)
+	return max(min(a.GetFreeFunds()-settings.GetCashReserve(), a.GetUnusedEscrowCap()), 0)
+}
+
+// GetUnusedEscrowCap returns math.MaxInt64 for an account without a cap. It is negative if the account exceeds its cap.
+func (a *Account) GetUnusedEscrowCap() int64 {
+	if a.escrowCap == 0 {
+		return math.MaxInt64
 	}
-	return max(funds, 0)
+	return a.escrowCap - a.reserved - a.escrowed
 }
 
 // GetSettings is Table.GetSettings.

@@ -127,6 +127,7 @@ const (
 	LedgerQueryResultVersion               = 181
 	LedgerQueryResultClaimedSwaps          = 190
 	LedgerQueryResultClosePreview          = 300
+	LedgerQueryResultPreviewRemainder      = 301
 	LedgerQueryResultTrades                = 260
 	LedgerQueryResultLiquidity             = 261
 )

@@ -22,6 +22,7 @@ function createLedgerTable(response) {
     {title: 'Unpaid', isNumeric: true, getCell: ({ledger, unpaidAmount}) => formatAmount(ledger, unpaidAmount)},
     {title: 'Unpaid debts', isNumeric: true, getCell: ({unpaidCount}) => formatCount(unpaidCount)},
     {title: 'Debtors', isNumeric: true, getCell: ({unpaidDebtorCount}) => formatCount(unpaidDebtorCount)},
+    {title: 'Moved', isNumeric: true, getCell: ({ledger, movedAmount, omitsMoves}) => omitsMoves ? createBadge('warning', 'not computed') : formatAmount(ledger, movedAmount)},
     {title: 'As of (UTC)', isNumeric: true, getCell: ({timeMs}) => formatClock(timeMs)},
   ], response.ledgers, getEmptyText(response));
 }

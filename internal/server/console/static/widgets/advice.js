@@ -27,6 +27,7 @@ function createAdviceCard({options, truncated, ageMs, dueDeposits}, coverage, ti
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Due', isNumeric: true, getCell: ({ledger, due}) => formatMoney(ledger, due)},
       {title: 'Deposit', isNumeric: true, getCell: ({ledger, deposit}) => formatMoney(ledger, deposit)},
+      {title: 'After automatic moves', isNumeric: true, getCell: ({ledger, deposit, movable}) => formatMoney(ledger, String(BigInt(deposit) - BigInt(movable)))},
     ], dueDeposits));
 }
 
