@@ -32,11 +32,29 @@ The unit is therefore the ledger and not the currency. All ledgers still close t
 - The API fails as before without `allow_partial`, because a client that polls for `CLOSED` takes it for final. The CLI prints the partial answer and
   exits with status 1, so that a script does not store a partial statement as final.
 
-## Still open
+## Without ledger 1
 
-Ledger 1 decides the dates, the schedule and the ledgers that a day covers, so no close begins or is fenced while it is down. Reads do not need it.
+Ledger 1 decided the dates, the schedule and the ledgers that a day covers, so no close began while it was down. Another ledger cannot simply take over.
+Ledger 1 may have logged date M just before it failed, or behind a partition, while the others close N. A cycle would then be in M on one ledger and in N on the next.
 
-Another ledger cannot simply take over. Ledger 1 may have logged date M just before it failed, or behind a partition, while the others close N. A cycle
-would then be in M on one ledger and in N on the next. A day would have to wait at `BEGUN` until every ledger or shard 1 has recorded it, a ledger would
-have to withdraw a day that lost, and the schedule, the time gap and the ledger count would need copies. That was designed but not built. Moving the
-calendar to shard 1 only moves the single point, and makes a lost shard block every close.
+| Option | Verdict |
+|---|---|
+| Move the calendar to shard 1 | Moves the single point, and a lost shard blocks every close. |
+| Take over only the next consecutive date | Ledger 1 may have skipped that date. |
+| A majority of the ledgers, as for tokens | A cluster with two ledgers still needs ledger 1, and a majority needs ballots to resolve a split. |
+| A day waits at `BEGUN` until every ledger or shard 1 has it | A ledger must withdraw a day that has lost, and `BEGUN` already refuses legs and records an action. |
+| **A proposal precedes `BEGUN`; ledgers 1 and 2 agree, or shard 1 arbitrates** | Chosen. |
+
+Each of the three keeps the first proposal for a previous date. Shard 1 gets only a proposal that one of the two ledgers has stored, so it cannot contradict two ledgers
+that agree, and no ballots are needed. A proposal that loses has had no effect. Any gateway completes one that is pending. The price is two more commands for each close,
+and that no close begins while ledger 2 and shard 1 are both down.
+
+- The proposal is the old command with one more field. A ledger of version 6 begins the day at once, and says so, so no race with `finish-upgrade` exists.
+- Ledger 2 leads only with a copy of the schedule. The first copy waits until ledger 2 has every day that ledger 1 decided alone, or learns the last date that did not cover it.
+  It also follows an announcement to ledger 1, after which a gateway that knows one ledger cannot decide alone.
+- A stale copy could close a date too early. `SetCloseSchedule` therefore succeeds only once ledger 2 has the copy, or shard 1 has the schedule's time, which stops scheduled closes on an older copy.
+- Ledger 2 records gaps in its own time. Ledger 1's confirmation clears them, so after an outage of the whole cluster without ledger 1, dates close only by command.
+- Only ledger 1 adds a ledger to a day, because its index lists the day's ledgers for an export. It records the operator's action when it begins the day, so late.
+- The copy first had the number of ledgers too. That was redundant: an addition is announced to every earlier ledger.
+
+**Tests.** `standby_test.go` in `internal/settlement/closing`, `TestRivalClosesGiveEveryLedgerTheSameDays` in the simulation, and `TestLedgersCloseWhileLedger1IsDown`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -143,6 +144,9 @@ func (r *closingRun) startClosers() {
 			}
 		})
 	}
+}
+
+func (r *closingRun) requestConsecutiveDates() {
 	r.gateways[0].startTask(func() {
 		for r.now < loadDuration {
 			r.gateways[0].awaitCompletion(r.drawDuration(time.Second, 6*time.Second), func(func()) {})
@@ -274,7 +278,10 @@ func (r *closingRun) compareStatements() {
 
 func (r *closingRun) runClosesUnderFaults() {
 	w := r.world
-	w.scheduleEvent(0, r.startClosers)
+	w.scheduleEvent(0, func() {
+		r.startClosers()
+		r.requestConsecutiveDates()
+	})
 	w.runRandomFaults()
 	r.waitUntilClosed()
 	// One more close covers what has followed the others.
@@ -311,6 +318,82 @@ func TestClosesWhileALedgerIsDown(t *testing.T) {
 			}
 		}
 	}, "days that were cut off without a ledger")
+}
+
+// partitionedEnvironment does not reach absentLedger, which may be 0.
+type partitionedEnvironment struct {
+	closingEnvironment
+	absentLedger uint32
+}
+
+func (e partitionedEnvironment) QueryLedger(ctx context.Context, ledger uint32, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	if ledger == e.absentLedger {
+		return nil, errNoAnswer
+	}
+	return e.closingEnvironment.QueryLedger(ctx, ledger, query)
+}
+
+// requestRivalDates makes each gateway request its own dates and pay_due for the next close, and never repeat a request.
+func (r *closingRun) requestRivalDates() {
+	for _, g := range r.gateways {
+		g.startTask(func() {
+			for r.now < loadDuration {
+				g.awaitCompletion(r.drawDuration(100*time.Millisecond, time.Second), func(func()) {})
+				environment := partitionedEnvironment{closingEnvironment{g}, uint32(r.random.IntN(pb.StandbyLedger + 1))}
+				calendar, err := closing.ReadPartialCalendar(context.Background(), environment, 0)
+				if err != nil {
+					continue
+				}
+				date := uint32(firstClosedDate)
+				for _, state := range calendar.States {
+					date = max(date, state.GetLastDay().GetDate())
+				}
+				request := &pb.LedgerDay{Date: date + uint32(1+r.random.IntN(3)), PayDue: r.drawPercent(40)}
+				// The statements show whichever dates have been decided.
+				isNew, _ := calendar.BeginClose(context.Background(), environment, request)
+				if isNew && slices.Contains(calendar.UnreachableLedgers, 1) {
+					r.statistics["closes begun without ledger 1"]++
+				}
+			}
+		})
+	}
+}
+
+// requireEqualDays waits until every ledger has closed the days of all others, and sets r.dates.
+func (r *closingRun) requireEqualDays() {
+	var descriptions []string
+	r.runUntilDone(closeTimeout, func() string {
+		descriptions = make([]string, len(r.ledgers))
+		for index := range r.ledgers {
+			state := r.readDays(uint32(index+1), &pb.DayQuery{}).State
+			for _, day := range state.Days {
+				descriptions[index] += fmt.Sprintf("%d/%t/%s ", day.Date, day.PayDue, day.Phase)
+			}
+			if last := state.GetLastDay(); descriptions[index] != descriptions[0] || last != nil && last.Phase != pb.DayClosed {
+				return fmt.Sprintf("the ledgers have days=%q, expected the same closed ones", descriptions)
+			}
+		}
+		return ""
+	})
+	r.dates = nil
+	for _, day := range r.readDays(1, &pb.DayQuery{}).State.Days {
+		r.dates = append(r.dates, swap.FormatDate(day.Date))
+	}
+}
+
+func TestRivalClosesGiveEveryLedgerTheSameDays(t *testing.T) {
+	longtest.SkipIfShort(t)
+	runScriptSeeds(t, func(w *world) {
+		if w.drawPercent(60) {
+			return
+		}
+		r := &closingRun{world: w}
+		w.scheduleEvent(0, r.startClosers)
+		w.scheduleEvent(0, r.requestRivalDates)
+		w.runRandomFaults()
+		w.runFor(10 * time.Second)
+		r.requireEqualDays()
+	}, "closes begun without ledger 1")
 }
 
 // runScriptSeeds runs script with half of the seeds, which together must reach each of requiredStatistics.

@@ -46,7 +46,7 @@ func newDayScheduleCommand() *cobra.Command {
 func printCloseSchedule(s *session) error {
 	response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1, AllowPartial: true})
 	if slices.Contains(response.GetUnreachableLedgers(), 1) {
-		// Ledger 1 has the schedule.
+		// Only ledger 1 is certain to have the latest schedule.
 		response, err = s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1})
 	}
 	if err != nil {

@@ -214,3 +214,27 @@ func TestStatementsOutliveHistory(t *testing.T) {
 	restored, _ := restoreBackup(t, backup, shortRetentionProfile)
 	requireTwoDays(t, restored.NewOperatorClient())
 }
+
+func TestLedgersCloseWhileLedger1IsDown(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0", "replica_count=1")
+	api := started.NewOperatorClient()
+	running := &closingLoad{load: startLoad(t, api)}
+	running.closeAround(func() {})
+	_, endFault := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger-1-1"})
+	date := addDays(closedDate, 1)
+	running.dates = append(running.dates, date)
+	clustertest.WaitUntil(t, func() error {
+		day, err := api.CloseDay(t.Context(), &pb.CloseDayRequest{Date: date, AllowPartial: true})
+		// A cycle in doubt may keep a ledger at FENCED.
+		if err == nil && day.Phase < pb.DayFenced {
+			err = fmt.Errorf("day={%v}, expected phase=%s", day, pb.DayFenced)
+		}
+		return err
+	})
+	endFault()
+	started.RequireReady()
+	closeDay(t, api, date, false)
+	running.waitForProgress()
+	running.requireEveryCycleOnce(0)
+}

@@ -226,6 +226,7 @@ var writeRows = []writeRow{
 		name: "close day",
 		kinds: []string{
 			"CloseDay", "LedgerCommand.day", "DayCommand.advance", "DayCommand.store_blocks", "DayCommand.seal",
+			"DayCommand.proposed_after_date",
 		},
 		write: func(s *writeSubject) error {
 			return dropResult(s.api.CloseDay(s.ctx, &pb.CloseDayRequest{Date: closedDate}))
@@ -245,7 +246,7 @@ var writeRows = []writeRow{
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
 var exemptKinds = map[string][]string{
-	"a gateway derives it from the schedule":                        {"DayCommand.store_time_zone"},
+	"a gateway derives it from the schedule":                        {"DayCommand.store_time_zone", "DayCommand.store_calendar_copy"},
 	"it has no request ID; moved_days_test.go restores it":          {"DayCommand.mark_moved"},
 	"it concerns one gap in the time of the cluster that logged it": {"ConfirmTime", "DayCommand.confirm_time"},
 	"it is a request ID, which the gateway's tests of members repeat": {

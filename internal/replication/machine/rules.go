@@ -179,11 +179,13 @@ const (
 	VersionClosePaymentRounds = 7
 	// VersionLedgerBusinessDates: a shard has a business date for each ledger, so a close can leave out one that is down.
 	VersionLedgerBusinessDates = 7
+	// VersionCloseProposals: two of ledger 1, ledger 2 and shard 1 decide a close, and ledger 2 has a copy of the schedule.
+	VersionCloseProposals = 7
 	// VersionMovedDays: a ledger gives up the statements of a day that has moved to the backup's location.
 	VersionMovedDays = 7
 	// VersionCalendarTimeZone: a ledger stores the offsets of the calendar's time zone, in which value dates start.
 	VersionCalendarTimeZone = 7
-	// VersionTimeGapConfirmation: ledger 1 records a gap in its time until an operator confirms it.
+	// VersionTimeGapConfirmation: ledgers 1 and 2 record a gap in their time until an operator confirms it.
 	VersionTimeGapConfirmation = 7
 	// VersionWholeSecondRetention: a ledger that retains history for a day or a cycle does so from the start of a second.
 	VersionWholeSecondRetention = 7

@@ -18,8 +18,12 @@ type Calendar struct {
 	States []*pb.DayState
 	// UnreachableLedgers have not answered. Their states are nil, and they count in no phase.
 	UnreachableLedgers []uint32
-	// timeMS is the clock of ledger 1.
+	// leadLedger is ledger 1, or else the standby ledger if that has answered with a copy of the calendar, or else 0.
+	leadLedger uint32
+	// timeMS is the clock of the lead ledger.
 	timeMS int64
+	// announcedLedgerCount is that of ledger 1.
+	announcedLedgerCount uint32
 	// completeFromMS has, for each ledger, the first timeout from which it has all of a cycle's history.
 	completeFromMS []int64
 	fromDate       uint32
@@ -66,12 +70,20 @@ func (c *Calendar) CheckComplete() *pb.Error {
 // checkClosable fails if a close cannot continue without the ledgers that have not answered.
 func (c *Calendar) checkClosable() *pb.Error {
 	switch err := c.CheckComplete(); {
-	case !c.isReachable(1):
-		return newUnavailableError("%s, and it keeps the calendar", err.Message)
+	case c.leadLedger == 0:
+		return newUnavailableError("%s, and no other ledger that answers has its calendar", err.Message)
 	case err != nil && c.minVersion < machine.VersionLedgerBusinessDates:
 		return newUnavailableError(`%s, and a close needs every ledger until "cervane cluster finish-upgrade"`, err.Message)
 	}
 	return nil
+}
+
+// GetLeadState returns the state that has the schedule, or nil.
+func (c *Calendar) GetLeadState() *pb.DayState {
+	if c.leadLedger == 0 {
+		return nil
+	}
+	return c.States[c.leadLedger-1]
 }
 
 func (c *Calendar) isReachable(ledger uint32) bool {
@@ -111,7 +123,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		}
 		return err
 	})
-	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate, minVersion: math.MaxUint32}
+	calendar := &Calendar{
+		announcedLedgerCount: results[0].GetDay().GetAnnouncedLedgerCount(), fromDate: fromDate, minVersion: math.MaxUint32,
+	}
 	for index, result := range results {
 		calendar.States = append(calendar.States, result.GetDay().GetState())
 		calendar.completeFromMS = append(calendar.completeFromMS, result.GetCompleteFromMs())
@@ -119,6 +133,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 			calendar.UnreachableLedgers = append(calendar.UnreachableLedgers, uint32(index+1))
 		} else {
 			calendar.minVersion = min(calendar.minVersion, result.Day.GetVersion())
+		}
+		if calendar.leadLedger == 0 && result != nil && (index == 0 || result.Day.GetState().GetCalendarCopy() != nil) {
+			calendar.leadLedger, calendar.timeMS = uint32(index+1), result.TimeMs
 		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
@@ -139,6 +156,7 @@ func (c *Calendar) listDates() (dates []uint32) {
 }
 
 func (c *Calendar) getLastDate() (date uint32) {
+	date = c.GetLeadState().GetCalendarCopy().GetUncoveredDate()
 	for _, state := range c.States {
 		date = max(date, state.GetLastDay().GetDate())
 	}
@@ -151,7 +169,7 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	for _, state := range c.States {
 		day := state.FindDay(date)
 		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
-		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
+		merged.LedgerCount, merged.Actor = max(merged.LedgerCount, day.GetLedgerCount()), cmp.Or(merged.Actor, day.GetActor())
 		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
 	}
 	for index := range int(max(merged.LedgerCount, 1)) {
@@ -183,9 +201,9 @@ func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
 	return days
 }
 
-// isCutOffOnInitialLedgers reports whether every ledger that date covered at the cut-off of ledger 1 has its own.
+// isCutOffOnInitialLedgers reports whether every ledger that date covered at the lead ledger's cut-off has its own.
 func (c *Calendar) isCutOffOnInitialLedgers(date uint32) bool {
-	ledgerCount := int(c.States[0].FindDay(date).GetCutOffLedgerCount())
+	ledgerCount := int(c.GetLeadState().FindDay(date).GetCutOffLedgerCount())
 	lacksCutOff := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() < pb.DayCutOff }
 	return ledgerCount > 0 && !slices.ContainsFunc(c.States[:min(ledgerCount, len(c.States))], lacksCutOff)
 }
@@ -197,7 +215,7 @@ func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 	}
 	described := &pb.BusinessDay{
 		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
-		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: c.States[0].FindDay(date).GetActor(),
+		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: merged.Actor,
 	}
 	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
 		if !c.isReachable(uint32(index + 1)) {

@@ -27,13 +27,13 @@ type Closer struct {
 	closedDate uint32
 	// sealDigests has the index digest of each ledger's last seal.
 	sealDigests []string
-	// partialSinceMS is when a ledger first failed to answer, on the clock of ledger 1, or 0 while all answer.
+	// partialSinceMS is when a ledger first failed to answer, on the lead ledger's clock, or 0 while all answer.
 	partialSinceMS int64
-	// partlyResumedAtMS is when awaitsResumption first saw a resumed ledger, on the clock of ledger 1, or 0.
+	// partlyResumedAtMS is when awaitsResumption first saw a resumed ledger, on the lead ledger's clock, or 0.
 	partlyResumedAtMS int64
 	// hasReloadedTimeZone is true once the closer has compared the stored offsets with its machine's data.
 	hasReloadedTimeZone bool
-	// awaitsTimeConfirmation is true if ledger 1 last had an unconfirmed gap in its time.
+	// awaitsTimeConfirmation is true if the lead ledger last had an unconfirmed gap in its time.
 	awaitsTimeConfirmation bool
 	// failures is indexed by ledger - 1.
 	failures []statementFailure
@@ -116,14 +116,18 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 		}
 	}
 	for _, day := range p.unclosed {
-		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.
-		isFenced := p.calendar.States[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
-		if day.Phase < pb.DayCutOff || !isFenced && int(day.LedgerCount) < len(p.calendar.States) {
+		if day.Phase < pb.DayCutOff || p.calendar.mayAddLedgers(day.Date) && int(day.LedgerCount) < len(p.calendar.States) {
 			p.uncut = day
 			break
 		}
 	}
 	return p, nil
+}
+
+// mayAddLedgers reports whether date covers a ledger that is added now, because its cycles may use that ledger. Only
+// ledger 1 extends a day, because its statements list the day's ledgers.
+func (c *Calendar) mayAddLedgers(date uint32) bool {
+	return c.leadLedger == 1 && c.States[0].FindDay(date).GetPhase() < pb.DayFenced
 }
 
 // AdvanceCutOffs is the part of AdvanceCloses that begins the scheduled closes and cuts days off. With a closer of
@@ -142,22 +146,34 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 		return true, c.cutOffDay(ctx, calendar, p.uncut)
 	}
 	// A restored cluster is paused until an operator has checked it.
-	date, scheduleErr := findDueDate(calendar.States[0], calendar.timeMS)
-	if date > calendar.getLastDate() && calendar.pausedCount < calendar.countReachable() {
-		if gap := calendar.States[0].UnconfirmedTimeGap; gap != nil {
-			return false, newTimeGapError(date, gap)
+	isPaused := calendar.pausedCount == calendar.countReachable()
+	if proposal := calendar.findPendingProposal(); proposal != nil && !isPaused {
+		_, _, err := calendar.beginProposedClose(ctx, c.environment, proposal)
+		return true, err
+	}
+	lead := calendar.GetLeadState()
+	date, scheduleErr := findDueDate(lead, calendar.timeMS)
+	if date > calendar.getLastDate() && !isPaused {
+		if gap := lead.UnconfirmedTimeGap; gap != nil {
+			return false, newTimeGapError(date, calendar.leadLedger, gap)
 		}
-		due := &pb.LedgerDay{Date: date, PayDue: scheduleErr == nil && calendar.States[0].Schedule.GetPayDue()}
+		if err := calendar.checkStandbySchedule(ctx, c.environment); err != nil {
+			return false, err
+		}
+		due := &pb.LedgerDay{Date: date, PayDue: scheduleErr == nil && lead.Schedule.GetPayDue()}
 		_, err := calendar.BeginClose(ctx, c.environment, due)
 		return true, err
 	}
 	return false, scheduleErr
 }
 
-// followCalendar takes a calendar that may be partial. After an error, its next call publishes the time zone again.
+// followCalendar takes a calendar that may be partial. After an error, its next call publishes the calendar again.
 func (c *Closer) followCalendar(ctx context.Context, calendar *Calendar) {
-	if first := calendar.States[0]; first != nil {
-		c.awaitsTimeConfirmation = first.UnconfirmedTimeGap != nil
+	if lead := calendar.GetLeadState(); lead != nil {
+		c.awaitsTimeConfirmation = lead.UnconfirmedTimeGap != nil
+	}
+	if calendar.leadLedger == 1 {
+		_, _ = calendar.copyToStandby(ctx, c.environment)
 		// Only a new gateway can have newer time-zone data. Gateways with different data would otherwise take turns.
 		if calendar.publishTimeZone(ctx, c.environment, !c.hasReloadedTimeZone) == nil {
 			c.hasReloadedTimeZone = true
@@ -213,8 +229,7 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 }
 
 func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
-	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
-	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
+	day, err := c.beginOnLeadLedger(ctx, calendar, day)
 	if err != nil {
 		return err
 	}
@@ -239,6 +254,34 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 	})
 	// The shards are last, so that no cycle of the next day funds a transfer of this one.
 	return cmp.Or(err, c.raiseBusinessDates(ctx, calendar))
+}
+
+// beginOnLeadLedger returns the lead ledger's record of day.
+func (c *Closer) beginOnLeadLedger(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) (*pb.LedgerDay, *pb.Error) {
+	begun := buildAdvance(day, pb.DayBegun)
+	if calendar.mayAddLedgers(day.Date) {
+		begun.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
+	}
+	command := pb.NewAdvanceCommand(begun)
+	// Ledger 1 records the operator's action also for a close that has begun without it.
+	if calendar.GetLeadState().FindDay(day.Date) == nil && day.Actor != nil {
+		begun.Actor, command.GetDay().StoresAction = day.Actor, true
+	}
+	return c.executeOnLeadLedger(ctx, calendar, command)
+}
+
+// executeOnLeadLedger takes an advance, and returns the ledger's record of its day.
+func (c *Closer) executeOnLeadLedger(ctx context.Context, calendar *Calendar, command *pb.LedgerCommand) (*pb.LedgerDay, *pb.Error) {
+	result, err := c.environment.ExecuteOnLedger(ctx, calendar.leadLedger, command)
+	if err != nil {
+		return nil, err
+	}
+	day := result.GetDay().GetDay()
+	if calendar.leadLedger != 1 {
+		// Ledger 1 may have extended the day after the fence of the standby ledger.
+		day.LedgerCount = max(day.LedgerCount, command.GetDay().GetAdvance().LedgerCount)
+	}
+	return day, nil
 }
 
 // beginOnLedgers returns the parameters of day, with AllRefuseLaterLegs and HasAbsentLedger.

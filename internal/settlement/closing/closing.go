@@ -2,7 +2,8 @@
 //
 // A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
 //
-//  1. Ledger 1 logs the date, and then every ledger does. Each pays its due debts, if that was asked for.
+//  1. Two of ledger 1, ledger 2 and shard 1 decide the date. The lead ledger logs it, and then every ledger does. Each
+//     pays its due debts, if that was asked for.
 //  2. Each ledger logs its cut-off, and then the shards date the new cycles of those ledgers with the next day.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
 //     of the day.
@@ -11,8 +12,8 @@
 // A cycle is whole in one day because its date is in its terms, and step 4 follows its last change on each ledger.
 // That holds whatever the shards do; the wait in step 3 only keeps the fence from refusing cycles.
 //
-// A ledger other than ledger 1 may be down. The others then take these steps without it, and it takes them after its
-// return. See journal/decisions/close-without-a-ledger.md.
+// A ledger may be down. The others then take these steps without it, and it takes them after its return. The lead ledger
+// is ledger 1, or ledger 2 while ledger 1 is down. See journal/decisions/close-without-a-ledger.md.
 package closing
 
 import (
@@ -78,16 +79,15 @@ func (c *Calendar) BeginClose(ctx context.Context, environment Environment, requ
 		if err := c.checkPaymentsSupported(request.Date); request.PayDue && err != nil {
 			return false, err
 		}
-		command := pb.NewAdvanceCommand(&pb.LedgerDay{
-			Date: request.Date, Phase: pb.DayBegun, PayDue: request.PayDue, Actor: request.Actor,
-			LedgerCount: uint32(len(c.States)),
-		})
-		command.GetDay().StoresAction = true
-		result, err := environment.ExecuteOnLedger(ctx, 1, command)
-		if err != nil {
+		proposal := pb.NewCloseProposal(c.getLastDate(), request)
+		proposal.LedgerCount = uint32(len(c.States))
+		if day, isNew, err = c.beginProposedClose(ctx, environment, proposal); err != nil {
 			return false, err
 		}
-		day, isNew = result.GetDay().GetDay(), !result.Duplicate
+		if day.Date != request.Date {
+			return false, newUnavailableError("the close of date=%s has begun before that of date=%s",
+				swap.FormatDate(day.Date), swap.FormatDate(request.Date))
+		}
 	}
 	if day.PayDue != request.PayDue {
 		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
@@ -100,7 +100,7 @@ func (c *Calendar) BeginClose(ctx context.Context, environment Environment, requ
 // that the call had no effect.
 func ReadBegunDay(ctx context.Context, environment Environment, date uint32, allowPartial bool) (*pb.BusinessDay, *pb.Error) {
 	calendar, err := ReadPartialCalendar(ctx, environment, date)
-	if err == nil && (!allowPartial || !calendar.isReachable(1)) {
+	if err == nil && (!allowPartial || len(calendar.ListDays()) == 0 || calendar.leadLedger == 0) {
 		err = calendar.CheckComplete()
 	}
 	if err != nil {
@@ -116,7 +116,7 @@ func (c *Calendar) checkNewDate(date uint32) *pb.Error {
 	case date > tomorrow:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"date=%s, expected at most %s, which is tomorrow in UTC", swap.FormatDate(date), swap.FormatDate(tomorrow))
-	case date < lastDate:
+	case date <= lastDate:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"date=%s, expected a date after %s, the latest close", swap.FormatDate(date), swap.FormatDate(lastDate))
 	case lastDate != 0 && c.mergeDay(lastDate).Phase < pb.DayCutOff:
@@ -136,7 +136,7 @@ func advanceDay(
 // CheckAddedLedger fails while the added ledger with number must accept no write: until each close has either cut it
 // off, or been fenced without it. Otherwise a cycle of the next day could fund one of its transfers of the closing day.
 // It also gives the ledger the calendar's time zone.
-// It requires that the ledger has been announced to ledger 1, so that every later close covers it from the start.
+// It requires that the ledger has been announced to the earlier ones, so that every later close covers it from the start.
 func CheckAddedLedger(ctx context.Context, environment Environment, number uint32) *pb.Error {
 	calendar, err := ReadCalendar(ctx, environment, 0)
 	if err != nil {
@@ -144,6 +144,9 @@ func CheckAddedLedger(ctx context.Context, environment Environment, number uint3
 	}
 	if err := calendar.publishTimeZone(ctx, environment, false); err != nil {
 		return err
+	}
+	if proposal := calendar.findPendingProposal(); proposal != nil {
+		return newUnavailableError("the close of date=%s has yet to begin", swap.FormatDate(proposal.Date))
 	}
 	for _, date := range calendar.listDates() {
 		day := calendar.mergeDay(date)

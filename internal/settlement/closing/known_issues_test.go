@@ -42,11 +42,3 @@ func TestKnownIssueScheduledCloseWithPaymentsRunsDuringAnUpgrade(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "finish-upgrade", err)
 }
-
-func TestKnownIssueOtherCurrencyClosesWhileLedger1IsDown(t *testing.T) {
-	var err error
-	if rejection := newFixture(t).startOutage(1).closeReachableLedgers(monday); rejection != nil {
-		err = rejection
-	}
-	knownissue.ExpectFailure(t, "it keeps the calendar", err)
-}

@@ -19,6 +19,8 @@ type outageEnvironment struct {
 	// shardVersion is 0 for a shard of the previous release. ledgerBusinessDates has the last request's.
 	businessDate, shardVersion uint32
 	ledgerBusinessDates        []uint32
+	closeProposal              *pb.CloseProposal
+	scheduleSetAtMS            int64
 }
 
 var errLedgerDown = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the ledger did not answer")
@@ -48,10 +50,15 @@ func (e *outageEnvironment) QueryShard(
 ) (*pb.CoordinatorQueryResult, *pb.Error) {
 	return &pb.CoordinatorQueryResult{Day: &pb.ShardDayStatus{
 		BusinessDate: e.businessDate, LedgerBusinessDates: e.ledgerBusinessDates, LedgerCount: 2, Version: e.shardVersion,
+		CloseProposal: e.closeProposal, ScheduleSetAtMs: e.scheduleSetAtMS,
 	}}, nil
 }
 
 func (e *outageEnvironment) ExecuteOnShard(_ context.Context, _ int, request *pb.CoordinatorRequest) *pb.Error {
+	if e.closeProposal.IsReplacedBy(request.CloseProposal) {
+		e.closeProposal = request.CloseProposal
+	}
+	e.scheduleSetAtMS = max(e.scheduleSetAtMS, request.ScheduleSetAtMs)
 	if request.BusinessDate != 0 {
 		e.businessDate, e.ledgerBusinessDates = max(e.businessDate, request.BusinessDate), request.LedgerBusinessDates
 	}
@@ -155,6 +162,11 @@ func (e *outageEnvironment) closeReachableLedgers(date uint32) *pb.Error {
 	if err != nil {
 		return err
 	}
+	return e.advanceBeyondLedgerWait()
+}
+
+// advanceBeyondLedgerWait returns the error of the closer's last step.
+func (e *outageEnvironment) advanceBeyondLedgerWait() (err *pb.Error) {
 	for range 10 {
 		e.runUntil(e.timeMS + 2000)
 		_, err = e.closer.AdvanceCloses(e.t.Context())

@@ -91,9 +91,9 @@ func findScheduledDate(state *pb.DayState, zone *pb.TimeZone, timeOfDay time.Dur
 	return 0
 }
 
-func newTimeGapError(date uint32, gap *pb.TimeGap) *pb.Error {
+func newTimeGapError(date, ledger uint32, gap *pb.TimeGap) *pb.Error {
 	formatTime := func(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }
-	return newUnavailableError("date=%s is not closed, because the time of ledger 1 "+
+	return newUnavailableError("date=%s is not closed, because the time of ledger %d "+
 		"has moved from %s to %s at once; if that is the right time, run \"cervane day confirm-time\"",
-		swap.FormatDate(date), formatTime(gap.FromMs), formatTime(gap.UntilMs))
+		swap.FormatDate(date), ledger, formatTime(gap.FromMs), formatTime(gap.UntilMs))
 }

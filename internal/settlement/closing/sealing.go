@@ -45,18 +45,19 @@ func (c *Closer) finishDays(ctx context.Context, calendar *Calendar, unclosed []
 }
 
 func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
-	if first := calendar.States[0].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
+	lead := calendar.GetLeadState()
+	if first := lead.FindDay(day.Date); first.GetPhase() < pb.DayFenced {
 		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
 			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
 				return err
 			}
 		}
-		if calendar.States[0].FindPreviousDay(day.Date) == nil {
+		if lead.FindPreviousDay(day.Date) == nil && lead.CalendarCopy.GetUncoveredDate() == 0 {
 			// A positive value marks the first day, also if no ledger has a horizon yet.
 			day.CompleteFromMs = max(day.CompleteFromMs, slices.Max(calendar.completeFromMS), 1)
 		}
 	}
-	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayFenced))
+	day, err := c.executeOnLeadLedger(ctx, calendar, pb.NewAdvanceCommand(buildAdvance(day, pb.DayFenced)))
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,7 @@
 package closing
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"time"
 	_ "time/tzdata" // Every gateway must know the calendar's zone, whatever its machine has installed.
 	"unicode"
@@ -46,13 +44,6 @@ func getTimeZone(state *pb.DayState) (*pb.TimeZone, *pb.Error) {
 		return loadTimeZone(name)
 	}
 	return state.GetTimeZone(), nil
-}
-
-// PublishTimeZone follows a change of the calendar's zone, so that each reachable ledger applies it to the next post.
-// Every Closer repeats it for the others.
-func PublishTimeZone(ctx context.Context, environment Environment) *pb.Error {
-	current, readErr := readStates(ctx, environment, math.MaxUint32)
-	return cmp.Or(current.publishTimeZone(ctx, environment, true), readErr, current.CheckComplete())
 }
 
 // publishTimeZone has ledger 1 store the offsets of the calendar's zone, and copies its revision to each other ledger

@@ -101,7 +101,7 @@ func TestZoneOutlivesItsScheduleAndReachesAnAddedLedger(t *testing.T) {
 		{`time_zone: "America/New_York"`, 5 * time.Hour},
 	} {
 		f.applyText(1, fmt.Sprintf(`day {set_schedule {request_id: "%d" %s}}`, index, step.fields))
-		if err := closing.PublishTimeZone(t.Context(), f); err != nil {
+		if _, err := closing.PublishCalendar(t.Context(), f); err != nil {
 			t.Fatal(err)
 		}
 		f.requireDueOffset(step.expected)

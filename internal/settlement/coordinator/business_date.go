@@ -49,6 +49,17 @@ func (m *Machine) raiseOpenDayStart(timeMS int64, caller machine.Role) {
 	}
 }
 
+// arbitrateClose stores what package closing needs while ledger 1 or ledger 2 is down.
+func (m *Machine) arbitrateClose(request *pb.CoordinatorRequest, caller machine.Role) {
+	if caller != machine.RoleGateway || m.entry.Version < machine.VersionCloseProposals {
+		return
+	}
+	if m.closeProposal.IsReplacedBy(request.CloseProposal) {
+		m.closeProposal = request.CloseProposal
+	}
+	m.scheduleSetAtMS = max(m.scheduleSetAtMS, request.ScheduleSetAtMs)
+}
+
 // GetRetainedFromMS implements machine.Retainer. A day starts on the ledgers' clocks, and its
 // first cycle may have been submitted, with the record of its actor, a first timeout earlier.
 func (m *Machine) GetRetainedFromMS() int64 {
@@ -63,6 +74,7 @@ func (m *Machine) prepareDayQuery(date uint32, result *pb.CoordinatorQueryResult
 	result.Day = &pb.ShardDayStatus{
 		BusinessDate: m.businessDate, LedgerBusinessDates: m.ledgerBusinessDates,
 		LedgerCount: uint32(len(m.policy.GetCurrencies())), Version: uint32(m.version),
+		CloseProposal: m.closeProposal, ScheduleSetAtMs: m.scheduleSetAtMS,
 	}
 	result.OpenDayStartMs = m.openDayStartMS
 	if date == 0 {

@@ -43,6 +43,9 @@ type state struct {
 	ledgerBusinessDates []uint32
 	// openDayStartMS is 0 until the first close.
 	openDayStartMS int64
+	// Only shard 1 has these two, as in pb.CoordinatorRequest.
+	closeProposal   *pb.CloseProposal
+	scheduleSetAtMS int64
 	// admissionHeldUntilMS is the end of a backup's hold.
 	admissionHeldUntilMS int64
 	// submittedCount is also the sequence of the latest submission.
@@ -110,6 +113,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 	}
 	m.raiseBusinessDates(request, encoded.Caller)
 	m.raiseOpenDayStart(request.OpenDayStartMs, encoded.Caller)
+	m.arbitrateClose(request, encoded.Caller)
 	m.holdAdmission(request.AdmissionHoldMs, encoded.Caller, response)
 	if request.DriverUpdate != nil {
 		m.applyUpdate(request.DriverUpdate)

@@ -37,6 +37,8 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		LedgerBusinessDates:    m.ledgerBusinessDates,
 		OpenDayStartMs:         m.openDayStartMS,
 		AdmissionHeldUntilMs:   m.admissionHeldUntilMS,
+		CloseProposal:          m.closeProposal,
+		ScheduleSetAtMs:        m.scheduleSetAtMS,
 	}
 	if m.businessDate != 0 {
 		header.FormatVersion = machine.VersionBusinessDays
@@ -83,6 +85,7 @@ func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
 		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate, openDayStartMS: snapshot.OpenDayStartMs,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
 		admissionHeldUntilMS: snapshot.AdmissionHeldUntilMs, ledgerBusinessDates: snapshot.LedgerBusinessDates,
+		closeProposal: snapshot.CloseProposal, scheduleSetAtMS: snapshot.ScheduleSetAtMs,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)
 	copy(m.index.buckets[:], snapshot.IndexBuckets)

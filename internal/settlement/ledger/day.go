@@ -28,6 +28,10 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	}
 	switch kind := command.GetDay().GetKind().(type) {
 	case *pb.DayCommand_Advance:
+		if previousDate := command.GetDay().ProposedAfterDate; previousDate != nil &&
+			l.version >= machine.VersionCloseProposals && l.days.FindDay(kind.Advance.GetDate()) == nil {
+			return l.proposeClose(pb.NewCloseProposal(*previousDate, kind.Advance))
+		}
 		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)
 	case *pb.DayCommand_PayDue:
 		if l.version < machine.VersionClosePaymentRounds {
@@ -47,6 +51,10 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_StoreTimeZone:
 		if l.version >= machine.VersionCalendarTimeZone {
 			return l.storeTimeZone(kind.StoreTimeZone)
+		}
+	case *pb.DayCommand_StoreCalendarCopy:
+		if l.version >= machine.VersionCloseProposals {
+			return l.storeCalendarCopy(kind.StoreCalendarCopy)
 		}
 	case *pb.DayCommand_ConfirmTime:
 		if l.version >= machine.VersionTimeGapConfirmation {
@@ -74,6 +82,7 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		UnrecordedActions: previous.GetUnrecordedActions(), LastActionBatchId: previous.GetLastActionBatchId(),
 		TimeZone: previous.GetTimeZone(), UnscheduledTimeZone: previous.GetUnscheduledTimeZone(),
 		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(), MovedArchiveCursor: previous.GetMovedArchiveCursor(),
+		CloseProposal: previous.GetCloseProposal(), CalendarCopy: previous.GetCalendarCopy(),
 	}
 	return l.days
 }

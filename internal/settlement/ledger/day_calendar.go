@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/calendar"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -38,16 +40,46 @@ func (l *Ledger) storeTimeZone(zone *pb.TimeZone) *pb.LedgerResult {
 	return accepted
 }
 
+// proposeClose answers with the first proposal for the previous date. Package closing describes the decision.
+func (l *Ledger) proposeClose(proposal *pb.CloseProposal) *pb.LedgerResult {
+	stored := l.days.GetCloseProposal()
+	if lastDate := max(l.days.GetLastDay().GetDate(), stored.GetPreviousDate()); lastDate > proposal.PreviousDate {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the close of date=%s has begun before that of date=%s",
+			swap.FormatDate(lastDate), swap.FormatDate(proposal.Date))
+	}
+	isNew := stored.IsReplacedBy(proposal)
+	if isNew {
+		stored = proto.CloneOf(proposal)
+		// An announced ledger may accept writes before the proposal's gateway knows of it.
+		stored.LedgerCount = max(stored.LedgerCount, l.inheritance.announcedLedgerCount)
+		l.replaceDayState().CloseProposal = stored
+	}
+	return &pb.LedgerResult{Duplicate: !isNew, Day: &pb.DayResult{Proposal: stored}}
+}
+
+// storeCalendarCopy ignores a copy that a later revision has replaced.
+func (l *Ledger) storeCalendarCopy(calendarCopy *pb.CalendarCopy) *pb.LedgerResult {
+	if calendarCopy.GetRevision() <= l.days.GetCalendarCopy().GetRevision() {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	state := l.replaceDayState()
+	state.CalendarCopy = proto.CloneOf(calendarCopy)
+	if state.UnconfirmedTimeGap.GetUntilMs() <= calendarCopy.ConfirmedUntilMs {
+		state.UnconfirmedTimeGap = nil
+	}
+	return accepted
+}
+
 // getDueTimeMS returns the time at which valueDate starts in the calendar's zone.
 func (l *Ledger) getDueTimeMS(valueDate uint32) int64 {
 	return calendar.ConvertLocalTime(l.days.GetTimeZone(), valueDate, 0)
 }
 
 // recordTimeGap runs before the ledger's time advances to timeMS. A gap may be a start with every clock ahead, and
-// a close that the calendar of ledger 1 then begins could not be undone.
+// a close that the schedule then begins could not be undone.
 func (l *Ledger) recordTimeGap(timeMS int64) {
 	if machine.GetTimeGapMS(l.timeMS, timeMS) == 0 || l.version < machine.VersionTimeGapConfirmation ||
-		l.config.ID != 1 || l.days == nil {
+		l.config.ID > pb.StandbyLedger || l.days == nil {
 		return
 	}
 	fromMS := cmp.Or(l.days.UnconfirmedTimeGap.GetFromMs(), l.timeMS)

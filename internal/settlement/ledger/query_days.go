@@ -36,8 +36,12 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
 		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
 		TimeZone: l.days.GetTimeZone(), UnscheduledTimeZone: l.days.GetUnscheduledTimeZone(),
-		UnconfirmedTimeGap: l.days.GetUnconfirmedTimeGap(),
+		UnconfirmedTimeGap: l.days.GetUnconfirmedTimeGap(), CloseProposal: l.days.GetCloseProposal(), CalendarCopy: l.days.GetCalendarCopy(),
 	}
+	if state, copied := result.Day.State, l.days.GetCalendarCopy(); copied != nil {
+		state.Schedule, state.ScheduleSetAtMs, state.UnscheduledTimeZone = copied.Schedule, copied.ScheduleSetAtMs, copied.UnscheduledTimeZone
+	}
+	result.Day.AnnouncedLedgerCount = l.inheritance.announcedLedgerCount
 	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
 	result.Day.IsPausedWithoutLease, result.Day.Version = l.paused && l.resumeAtMS == 0, uint32(l.version)
 	maxLeadMS := l.retention.maxLeadMS

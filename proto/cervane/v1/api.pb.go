@@ -2679,7 +2679,7 @@ type CloseDayRequest struct {
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Before the cut-off, pay the due debts, oldest first, by set-off and from their debtors' free funds.
 	PayDue bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
-	// Begins the close although a ledger other than ledger 1 is down, as a schedule does.
+	// Begins the close although a ledger is down, as a schedule does.
 	AllowPartial  bool `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2898,7 +2898,7 @@ type ListDaysResponse struct {
 	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,5,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
 	// True until "cluster finish-upgrade". A close with pay_due is then refused, or waits if it is scheduled or has begun.
 	AwaitsUpgrade bool `protobuf:"varint,6,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
-	// If this has ledger 1, the schedule, the time zone, the gap and the actors are unknown.
+	// If this has ledger 1, the schedule and the time zone are ledger 2's copies, if any, and an actor may be unknown.
 	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -155,6 +155,10 @@ type CoordinatorRequest struct {
 	OpenDayStartMs int64 `protobuf:"varint,62,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
 	// From the admin: for this duration from now, the shard starts no cycle. 0 ends that.
 	AdmissionHoldMs *int64 `protobuf:"varint,63,opt,name=admission_hold_ms,json=admissionHoldMs,proto3,oneof" json:"admission_hold_ms,omitempty"`
+	// From version 7 on, from a gateway to shard 1, which keeps the first proposal with the latest previous_date, and the
+	// latest time at which ledger 1 has stored a schedule that ledger 2 may lack.
+	CloseProposal   *CloseProposal `protobuf:"bytes,90,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
+	ScheduleSetAtMs int64          `protobuf:"varint,91,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -248,6 +252,20 @@ func (x *CoordinatorRequest) GetOpenDayStartMs() int64 {
 func (x *CoordinatorRequest) GetAdmissionHoldMs() int64 {
 	if x != nil && x.AdmissionHoldMs != nil {
 		return *x.AdmissionHoldMs
+	}
+	return 0
+}
+
+func (x *CoordinatorRequest) GetCloseProposal() *CloseProposal {
+	if x != nil {
+		return x.CloseProposal
+	}
+	return nil
+}
+
+func (x *CoordinatorRequest) GetScheduleSetAtMs() int64 {
+	if x != nil {
+		return x.ScheduleSetAtMs
 	}
 	return 0
 }
@@ -2805,12 +2823,14 @@ type CoordinatorSnapshot struct {
 	FinderLease            *FinderLease           `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
 	Records                []*CycleRecord         `protobuf:"bytes,11,rep,name=records,proto3" json:"records,omitempty"`
 	// The entries of the outcome index that are not yet in the history, by bucket, and the number of values that are.
-	IndexBuckets         [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
-	IndexValueCount      uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
-	BusinessDate         uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
-	LedgerBusinessDates  []uint32 `protobuf:"varint,70,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
-	OpenDayStartMs       int64    `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
-	AdmissionHeldUntilMs int64    `protobuf:"varint,62,opt,name=admission_held_until_ms,json=admissionHeldUntilMs,proto3" json:"admission_held_until_ms,omitempty"`
+	IndexBuckets         [][]byte       `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
+	IndexValueCount      uint64         `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
+	BusinessDate         uint32         `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	LedgerBusinessDates  []uint32       `protobuf:"varint,70,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
+	OpenDayStartMs       int64          `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
+	AdmissionHeldUntilMs int64          `protobuf:"varint,62,opt,name=admission_held_until_ms,json=admissionHeldUntilMs,proto3" json:"admission_held_until_ms,omitempty"`
+	CloseProposal        *CloseProposal `protobuf:"bytes,90,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
+	ScheduleSetAtMs      int64          `protobuf:"varint,91,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2964,12 +2984,26 @@ func (x *CoordinatorSnapshot) GetAdmissionHeldUntilMs() int64 {
 	return 0
 }
 
+func (x *CoordinatorSnapshot) GetCloseProposal() *CloseProposal {
+	if x != nil {
+		return x.CloseProposal
+	}
+	return nil
+}
+
+func (x *CoordinatorSnapshot) GetScheduleSetAtMs() int64 {
+	if x != nil {
+		return x.ScheduleSetAtMs
+	}
+	return 0
+}
+
 var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xed\x03\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xdc\x04\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
@@ -2979,7 +3013,9 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x15ledger_business_dates\x18F \x03(\rR\x13ledgerBusinessDates\x12'\n" +
 	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12)\n" +
 	"\x11open_day_start_ms\x18> \x01(\x03R\x0eopenDayStartMs\x12/\n" +
-	"\x11admission_hold_ms\x18? \x01(\x03H\x00R\x0fadmissionHoldMs\x88\x01\x01B\x14\n" +
+	"\x11admission_hold_ms\x18? \x01(\x03H\x00R\x0fadmissionHoldMs\x88\x01\x01\x12@\n" +
+	"\x0eclose_proposal\x18Z \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12+\n" +
+	"\x12schedule_set_at_ms\x18[ \x01(\x03R\x0fscheduleSetAtMsB\x14\n" +
 	"\x12_admission_hold_ms\"Y\n" +
 	"\x0fSubmitterRecord\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12\x1d\n" +
@@ -3204,7 +3240,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"unadmitted\x12,\n" +
 	"\x12has_distant_clocks\x18= \x01(\bR\x10hasDistantClocksB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xa6\x06\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\x95\a\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -3223,7 +3259,9 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x122\n" +
 	"\x15ledger_business_dates\x18F \x03(\rR\x13ledgerBusinessDates\x12)\n" +
 	"\x11open_day_start_ms\x18= \x01(\x03R\x0eopenDayStartMs\x125\n" +
-	"\x17admission_held_until_ms\x18> \x01(\x03R\x14admissionHeldUntilMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
+	"\x17admission_held_until_ms\x18> \x01(\x03R\x14admissionHeldUntilMs\x12@\n" +
+	"\x0eclose_proposal\x18Z \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12+\n" +
+	"\x12schedule_set_at_ms\x18[ \x01(\x03R\x0fscheduleSetAtMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +
 	" RESERVATION_STRATEGY_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cRESERVATION_STRATEGY_ORDERED\x10\x01\x12#\n" +
@@ -3289,78 +3327,81 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*CycleRecord)(nil),            // 31: cervane.v1.CycleRecord
 	(*CoordinatorSnapshot)(nil),    // 32: cervane.v1.CoordinatorSnapshot
 	(*Actor)(nil),                  // 33: cervane.v1.Actor
-	(*CycleSubmission)(nil),        // 34: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 35: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 36: cervane.v1.Error
-	(*Cycle)(nil),                  // 37: cervane.v1.Cycle
-	(CycleStatus)(0),               // 38: cervane.v1.CycleStatus
-	(*ShardDayStatus)(nil),         // 39: cervane.v1.ShardDayStatus
-	(*SwapTerms)(nil),              // 40: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 41: cervane.v1.Leg
+	(*CloseProposal)(nil),          // 34: cervane.v1.CloseProposal
+	(*CycleSubmission)(nil),        // 35: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 36: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 37: cervane.v1.Error
+	(*Cycle)(nil),                  // 38: cervane.v1.Cycle
+	(CycleStatus)(0),               // 39: cervane.v1.CycleStatus
+	(*ShardDayStatus)(nil),         // 40: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 41: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 42: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
 	12, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
 	4,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
 	33, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
-	33, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
-	34, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	35, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
-	6,  // 7: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
-	10, // 8: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	36, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	36, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	37, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	8,  // 12: cervane.v1.FinderLeaseRequest.checkpoint:type_name -> cervane.v1.MissCheckpoint
-	9,  // 13: cervane.v1.MissCheckpoint.participants:type_name -> cervane.v1.MissCount
-	9,  // 14: cervane.v1.MissCheckpoint.debts:type_name -> cervane.v1.MissCount
-	8,  // 15: cervane.v1.FinderLease.checkpoint:type_name -> cervane.v1.MissCheckpoint
-	37, // 16: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
-	17, // 17: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
-	13, // 18: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
-	14, // 19: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
-	15, // 20: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
-	16, // 21: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	35, // 22: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	38, // 23: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	35, // 24: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
-	0,  // 25: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
-	18, // 26: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
-	20, // 27: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	21, // 28: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	22, // 29: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	23, // 30: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	27, // 31: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	24, // 32: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	38, // 33: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	38, // 34: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	38, // 35: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	26, // 36: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
-	38, // 37: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	36, // 38: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	29, // 39: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	37, // 40: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	39, // 41: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
-	30, // 42: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	17, // 43: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 44: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	38, // 45: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	35, // 46: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 47: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	40, // 48: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	41, // 49: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 50: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	35, // 51: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	30, // 52: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	16, // 53: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	17, // 54: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 55: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	31, // 56: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	34, // 4: cervane.v1.CoordinatorRequest.close_proposal:type_name -> cervane.v1.CloseProposal
+	33, // 5: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
+	35, // 6: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	36, // 7: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	6,  // 8: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
+	10, // 9: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
+	37, // 10: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	37, // 11: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	38, // 12: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	8,  // 13: cervane.v1.FinderLeaseRequest.checkpoint:type_name -> cervane.v1.MissCheckpoint
+	9,  // 14: cervane.v1.MissCheckpoint.participants:type_name -> cervane.v1.MissCount
+	9,  // 15: cervane.v1.MissCheckpoint.debts:type_name -> cervane.v1.MissCount
+	8,  // 16: cervane.v1.FinderLease.checkpoint:type_name -> cervane.v1.MissCheckpoint
+	38, // 17: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	17, // 18: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
+	13, // 19: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
+	14, // 20: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
+	15, // 21: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
+	16, // 22: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
+	36, // 23: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	39, // 24: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	36, // 25: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	0,  // 26: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
+	18, // 27: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
+	20, // 28: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
+	21, // 29: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	22, // 30: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	23, // 31: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	27, // 32: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	24, // 33: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	39, // 34: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	39, // 35: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	39, // 36: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	26, // 37: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
+	39, // 38: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	37, // 39: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	29, // 40: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	38, // 41: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	40, // 42: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	30, // 43: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	17, // 44: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 45: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	39, // 46: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	36, // 47: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 48: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	41, // 49: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	42, // 50: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 51: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	36, // 52: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	30, // 53: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	16, // 54: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	17, // 55: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 56: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	31, // 57: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	34, // 58: cervane.v1.CoordinatorSnapshot.close_proposal:type_name -> cervane.v1.CloseProposal
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }

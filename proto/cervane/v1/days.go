@@ -13,6 +13,21 @@ const (
 	DayClosed = DayPhase_DAY_PHASE_CLOSED
 )
 
+// StandbyLedger leads the closes while ledger 1 is down.
+const StandbyLedger = 2
+
+// NewCloseProposal returns the proposal of day as the close after previousDate.
+func NewCloseProposal(previousDate uint32, day *LedgerDay) *CloseProposal {
+	return &CloseProposal{
+		PreviousDate: previousDate, Date: day.Date, PayDue: day.PayDue, LedgerCount: day.LedgerCount, Actor: day.Actor,
+	}
+}
+
+// IsReplacedBy reports whether a group that stores p, which may be nil, stores later instead.
+func (p *CloseProposal) IsReplacedBy(later *CloseProposal) bool {
+	return later != nil && (p == nil || later.PreviousDate > p.PreviousDate)
+}
+
 // SearchDate returns the index of the first day that is not before date, and whether it has that date.
 func (s *DayState) SearchDate(date uint32) (index int, isFound bool) {
 	return slices.BinarySearchFunc(s.GetDays(), date,
@@ -38,7 +53,7 @@ func (s *DayState) FindPreviousDay(date uint32) *LedgerDay {
 // GetLastDay returns the latest day, or nil.
 func (s *DayState) GetLastDay() *LedgerDay { return s.FindPreviousDay(^uint32(0)) }
 
-// GetTimeZoneName returns, for ledger 1, the name of the calendar's zone. It is empty for UTC.
+// GetTimeZoneName returns, for ledgers 1 and 2, the name of the calendar's zone. It is empty for UTC.
 func (s *DayState) GetTimeZoneName() string {
 	if schedule := s.GetSchedule(); schedule != nil {
 		return schedule.TimeZone

@@ -516,7 +516,7 @@ func (x *CloseSchedule) GetPayDue() bool {
 	return false
 }
 
-// TimeGap is an interval of at least an hour in which ledger 1 logged nothing: an outage, or a start with wrong clocks.
+// TimeGap is an interval of at least an hour in which a ledger logged nothing: an outage, or a start with wrong clocks.
 type TimeGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
@@ -1261,7 +1261,7 @@ type DayState struct {
 	MinBusinessDate uint32 `protobuf:"varint,2,opt,name=min_business_date,json=minBusinessDate,proto3" json:"min_business_date,omitempty"`
 	// The cursor of the last record of the archive stream.
 	ArchiveCursor uint64 `protobuf:"varint,3,opt,name=archive_cursor,json=archiveCursor,proto3" json:"archive_cursor,omitempty"`
-	// Only ledger 1 has these two.
+	// Only ledger 1 stores these two. Ledger 2 answers a query with those of its calendar_copy.
 	Schedule        *CloseSchedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	ScheduleSetAtMs int64          `protobuf:"varint,5,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
 	// True once the ledger keeps the history of its unclosed days.
@@ -1272,14 +1272,18 @@ type DayState struct {
 	LastActionBatchId uint64         `protobuf:"varint,81,opt,name=last_action_batch_id,json=lastActionBatchId,proto3" json:"last_action_batch_id,omitempty"`
 	// The zone in which the value date of a new post or amendment starts. Absent means UTC.
 	TimeZone *TimeZone `protobuf:"bytes,7,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	// Only ledger 1 has these two: the name of the calendar's zone while there is no schedule, and the gap after which
-	// no close begins without a command.
-	UnscheduledTimeZone string   `protobuf:"bytes,8,opt,name=unscheduled_time_zone,json=unscheduledTimeZone,proto3" json:"unscheduled_time_zone,omitempty"`
-	UnconfirmedTimeGap  *TimeGap `protobuf:"bytes,9,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
+	// Stored like the schedule: the name of the calendar's zone while there is no schedule.
+	UnscheduledTimeZone string `protobuf:"bytes,8,opt,name=unscheduled_time_zone,json=unscheduledTimeZone,proto3" json:"unscheduled_time_zone,omitempty"`
+	// Only ledgers 1 and 2 have the gap after which they begin no close without a command.
+	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,9,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
 	// The records of the archive stream up to this cursor have moved, and a replica may delete them.
 	MovedArchiveCursor uint64 `protobuf:"varint,10,opt,name=moved_archive_cursor,json=movedArchiveCursor,proto3" json:"moved_archive_cursor,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From version 7 on, on ledgers 1 and 2: the first proposal with the latest previous_date.
+	CloseProposal *CloseProposal `protobuf:"bytes,30,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
+	// From version 7 on, on ledger 2, which leads no close without it.
+	CalendarCopy  *CalendarCopy `protobuf:"bytes,31,opt,name=calendar_copy,json=calendarCopy,proto3" json:"calendar_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DayState) Reset() {
@@ -1396,6 +1400,185 @@ func (x *DayState) GetMovedArchiveCursor() uint64 {
 	return 0
 }
 
+func (x *DayState) GetCloseProposal() *CloseProposal {
+	if x != nil {
+		return x.CloseProposal
+	}
+	return nil
+}
+
+func (x *DayState) GetCalendarCopy() *CalendarCopy {
+	if x != nil {
+		return x.CalendarCopy
+	}
+	return nil
+}
+
+// CloseProposal is a candidate for the close after previous_date. Its other fields are as in LedgerDay.
+type CloseProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PreviousDate  uint32                 `protobuf:"varint,1,opt,name=previous_date,json=previousDate,proto3" json:"previous_date,omitempty"`
+	Date          uint32                 `protobuf:"varint,2,opt,name=date,proto3" json:"date,omitempty"`
+	PayDue        bool                   `protobuf:"varint,3,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
+	LedgerCount   uint32                 `protobuf:"varint,4,opt,name=ledger_count,json=ledgerCount,proto3" json:"ledger_count,omitempty"`
+	Actor         *Actor                 `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseProposal) Reset() {
+	*x = CloseProposal{}
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseProposal) ProtoMessage() {}
+
+func (x *CloseProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseProposal.ProtoReflect.Descriptor instead.
+func (*CloseProposal) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CloseProposal) GetPreviousDate() uint32 {
+	if x != nil {
+		return x.PreviousDate
+	}
+	return 0
+}
+
+func (x *CloseProposal) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *CloseProposal) GetPayDue() bool {
+	if x != nil {
+		return x.PayDue
+	}
+	return false
+}
+
+func (x *CloseProposal) GetLedgerCount() uint32 {
+	if x != nil {
+		return x.LedgerCount
+	}
+	return 0
+}
+
+func (x *CloseProposal) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+// CalendarCopy is the state of ledger 1 with which ledger 2 leads the closes while ledger 1 is down.
+type CalendarCopy struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// These three are as in DayState.
+	Schedule            *CloseSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	ScheduleSetAtMs     int64          `protobuf:"varint,3,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
+	UnscheduledTimeZone string         `protobuf:"bytes,4,opt,name=unscheduled_time_zone,json=unscheduledTimeZone,proto3" json:"unscheduled_time_zone,omitempty"`
+	// The last date that was closed before ledger 2 was added.
+	UncoveredDate uint32 `protobuf:"varint,5,opt,name=uncovered_date,json=uncoveredDate,proto3" json:"uncovered_date,omitempty"`
+	// Ledger 1 has reached this time without an unconfirmed gap.
+	ConfirmedUntilMs int64 `protobuf:"varint,6,opt,name=confirmed_until_ms,json=confirmedUntilMs,proto3" json:"confirmed_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CalendarCopy) Reset() {
+	*x = CalendarCopy{}
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CalendarCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CalendarCopy) ProtoMessage() {}
+
+func (x *CalendarCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CalendarCopy.ProtoReflect.Descriptor instead.
+func (*CalendarCopy) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CalendarCopy) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CalendarCopy) GetSchedule() *CloseSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *CalendarCopy) GetScheduleSetAtMs() int64 {
+	if x != nil {
+		return x.ScheduleSetAtMs
+	}
+	return 0
+}
+
+func (x *CalendarCopy) GetUnscheduledTimeZone() string {
+	if x != nil {
+		return x.UnscheduledTimeZone
+	}
+	return ""
+}
+
+func (x *CalendarCopy) GetUncoveredDate() uint32 {
+	if x != nil {
+		return x.UncoveredDate
+	}
+	return 0
+}
+
+func (x *CalendarCopy) GetConfirmedUntilMs() int64 {
+	if x != nil {
+		return x.ConfirmedUntilMs
+	}
+	return 0
+}
+
 // LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
 type LaterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1408,7 +1591,7 @@ type LaterChange struct {
 
 func (x *LaterChange) Reset() {
 	*x = LaterChange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1603,7 @@ func (x *LaterChange) String() string {
 func (*LaterChange) ProtoMessage() {}
 
 func (x *LaterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1616,7 @@ func (x *LaterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterChange.ProtoReflect.Descriptor instead.
 func (*LaterChange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LaterChange) GetDate() uint32 {
@@ -1476,7 +1659,7 @@ type LedgerDay struct {
 	Seal         *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	// True if a backup held the day before its fence, or release 0.4.0 repeated its cut-off after a restore.
 	IsReapplied bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
-	// As in BusinessDay. Only ledger 1 has it.
+	// As in BusinessDay. Only ledger 1 has it, and ledger 2 for a close that it has begun.
 	Actor *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Set with the cut-off if every ledger of the day had reported refuses_later_legs. The shards may then date cycles
 	// with the next day before the last ledger has its cut-off.
@@ -1496,7 +1679,7 @@ type LedgerDay struct {
 
 func (x *LedgerDay) Reset() {
 	*x = LedgerDay{}
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1691,7 @@ func (x *LedgerDay) String() string {
 func (*LedgerDay) ProtoMessage() {}
 
 func (x *LedgerDay) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1704,7 @@ func (x *LedgerDay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDay.ProtoReflect.Descriptor instead.
 func (*LedgerDay) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerDay) GetDate() uint32 {
@@ -1674,7 +1857,7 @@ type DaySeal struct {
 
 func (x *DaySeal) Reset() {
 	*x = DaySeal{}
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1869,7 @@ func (x *DaySeal) String() string {
 func (*DaySeal) ProtoMessage() {}
 
 func (x *DaySeal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1882,7 @@ func (x *DaySeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DaySeal.ProtoReflect.Descriptor instead.
 func (*DaySeal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DaySeal) GetDate() uint32 {
@@ -1780,7 +1963,10 @@ type DayCommand struct {
 	//	*DayCommand_StoreTimeZone
 	//	*DayCommand_ConfirmTime
 	//	*DayCommand_MarkMoved
+	//	*DayCommand_StoreCalendarCopy
 	Kind isDayCommand_Kind `protobuf_oneof:"kind"`
+	// From version 7 on, an advance for an unknown date then only proposes its close, and is answered with proposal.
+	ProposedAfterDate *uint32 `protobuf:"varint,31,opt,name=proposed_after_date,json=proposedAfterDate,proto3,oneof" json:"proposed_after_date,omitempty"`
 	// Asks ledger 1 to keep a new close or schedule in unrecorded_actions. A gateway of release 0.3.0 records the action
 	// by itself. From version 4 on, it is not compared when request_id is reused.
 	StoresAction  bool `protobuf:"varint,81,opt,name=stores_action,json=storesAction,proto3" json:"stores_action,omitempty"`
@@ -1790,7 +1976,7 @@ type DayCommand struct {
 
 func (x *DayCommand) Reset() {
 	*x = DayCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1988,7 @@ func (x *DayCommand) String() string {
 func (*DayCommand) ProtoMessage() {}
 
 func (x *DayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2001,7 @@ func (x *DayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayCommand.ProtoReflect.Descriptor instead.
 func (*DayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DayCommand) GetKind() isDayCommand_Kind {
@@ -1915,6 +2101,22 @@ func (x *DayCommand) GetMarkMoved() *DaySeal {
 	return nil
 }
 
+func (x *DayCommand) GetStoreCalendarCopy() *CalendarCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_StoreCalendarCopy); ok {
+			return x.StoreCalendarCopy
+		}
+	}
+	return nil
+}
+
+func (x *DayCommand) GetProposedAfterDate() uint32 {
+	if x != nil && x.ProposedAfterDate != nil {
+		return *x.ProposedAfterDate
+	}
+	return 0
+}
+
 func (x *DayCommand) GetStoresAction() bool {
 	if x != nil {
 		return x.StoresAction
@@ -1973,6 +2175,11 @@ type DayCommand_MarkMoved struct {
 	MarkMoved *DaySeal `protobuf:"bytes,20,opt,name=mark_moved,json=markMoved,proto3,oneof"`
 }
 
+type DayCommand_StoreCalendarCopy struct {
+	// From version 7 on: replaces DayState.calendar_copy if its revision is higher.
+	StoreCalendarCopy *CalendarCopy `protobuf:"bytes,30,opt,name=store_calendar_copy,json=storeCalendarCopy,proto3,oneof"`
+}
+
 func (*DayCommand_Advance) isDayCommand_Kind() {}
 
 func (*DayCommand_PayDue) isDayCommand_Kind() {}
@@ -1992,6 +2199,8 @@ func (*DayCommand_StoreTimeZone) isDayCommand_Kind() {}
 func (*DayCommand_ConfirmTime) isDayCommand_Kind() {}
 
 func (*DayCommand_MarkMoved) isDayCommand_Kind() {}
+
+func (*DayCommand_StoreCalendarCopy) isDayCommand_Kind() {}
 
 // ClosePayments is the progress of a ledger's payments for the day that is BEGUN.
 type ClosePayments struct {
@@ -2013,7 +2222,7 @@ type ClosePayments struct {
 
 func (x *ClosePayments) Reset() {
 	*x = ClosePayments{}
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2234,7 @@ func (x *ClosePayments) String() string {
 func (*ClosePayments) ProtoMessage() {}
 
 func (x *ClosePayments) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2247,7 @@ func (x *ClosePayments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePayments.ProtoReflect.Descriptor instead.
 func (*ClosePayments) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClosePayments) GetDate() uint32 {
@@ -2106,7 +2315,7 @@ type PayDueCommand struct {
 
 func (x *PayDueCommand) Reset() {
 	*x = PayDueCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2327,7 @@ func (x *PayDueCommand) String() string {
 func (*PayDueCommand) ProtoMessage() {}
 
 func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2340,7 @@ func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDueCommand.ProtoReflect.Descriptor instead.
 func (*PayDueCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PayDueCommand) GetDate() uint32 {
@@ -2166,7 +2375,7 @@ type StoreBlocksCommand struct {
 
 func (x *StoreBlocksCommand) Reset() {
 	*x = StoreBlocksCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2387,7 @@ func (x *StoreBlocksCommand) String() string {
 func (*StoreBlocksCommand) ProtoMessage() {}
 
 func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2400,7 @@ func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBlocksCommand.ProtoReflect.Descriptor instead.
 func (*StoreBlocksCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreBlocksCommand) GetDate() uint32 {
@@ -2221,7 +2430,7 @@ type SetCloseScheduleRequest struct {
 
 func (x *SetCloseScheduleRequest) Reset() {
 	*x = SetCloseScheduleRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2442,7 @@ func (x *SetCloseScheduleRequest) String() string {
 func (*SetCloseScheduleRequest) ProtoMessage() {}
 
 func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2455,7 @@ func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCloseScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetCloseScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetCloseScheduleRequest) GetRequestId() string {
@@ -2280,7 +2489,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2501,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2514,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmTimeRequest) GetGapUntilMs() int64 {
@@ -2330,7 +2539,7 @@ type DayQuery struct {
 
 func (x *DayQuery) Reset() {
 	*x = DayQuery{}
-	mi := &file_cervane_v1_days_proto_msgTypes[23]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2551,7 @@ func (x *DayQuery) String() string {
 func (*DayQuery) ProtoMessage() {}
 
 func (x *DayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[23]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2564,7 @@ func (x *DayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayQuery.ProtoReflect.Descriptor instead.
 func (*DayQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DayQuery) GetKind() isDayQuery_Kind {
@@ -2446,7 +2655,7 @@ type JournalRange struct {
 
 func (x *JournalRange) Reset() {
 	*x = JournalRange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[24]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2667,7 @@ func (x *JournalRange) String() string {
 func (*JournalRange) ProtoMessage() {}
 
 func (x *JournalRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[24]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2680,7 @@ func (x *JournalRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRange.ProtoReflect.Descriptor instead.
 func (*JournalRange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JournalRange) GetAfterCursor() uint64 {
@@ -2522,14 +2731,18 @@ type DayResult struct {
 	// For pay_due: no earlier round has paid all that it could.
 	HasPaymentsLeft bool `protobuf:"varint,10,opt,name=has_payments_left,json=hasPaymentsLeft,proto3" json:"has_payments_left,omitempty"`
 	// With state: the version of the ledger's rules. It is 0 from release 0.4.0.
-	Version       uint32 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint32 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
+	// For advance with proposed_after_date: the stored proposal.
+	Proposal *CloseProposal `protobuf:"bytes,30,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// With state: the highest ledger that has been announced to this one.
+	AnnouncedLedgerCount uint32 `protobuf:"varint,31,opt,name=announced_ledger_count,json=announcedLedgerCount,proto3" json:"announced_ledger_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
 	*x = DayResult{}
-	mi := &file_cervane_v1_days_proto_msgTypes[25]
+	mi := &file_cervane_v1_days_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2754,7 @@ func (x *DayResult) String() string {
 func (*DayResult) ProtoMessage() {}
 
 func (x *DayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[25]
+	mi := &file_cervane_v1_days_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2767,7 @@ func (x *DayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayResult.ProtoReflect.Descriptor instead.
 func (*DayResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DayResult) GetDay() *LedgerDay {
@@ -2662,6 +2875,20 @@ func (x *DayResult) GetVersion() uint32 {
 	return 0
 }
 
+func (x *DayResult) GetProposal() *CloseProposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *DayResult) GetAnnouncedLedgerCount() uint32 {
+	if x != nil {
+		return x.AnnouncedLedgerCount
+	}
+	return 0
+}
+
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
 type ShardDayStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2672,14 +2899,17 @@ type ShardDayStatus struct {
 	// As in CoordinatorRequest.
 	LedgerBusinessDates []uint32 `protobuf:"varint,4,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
 	// The version of the shard's rules. It is 0 from release 0.4.0.
-	Version       uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// As in CoordinatorRequest.
+	CloseProposal   *CloseProposal `protobuf:"bytes,6,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
+	ScheduleSetAtMs int64          `protobuf:"varint,7,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardDayStatus) Reset() {
 	*x = ShardDayStatus{}
-	mi := &file_cervane_v1_days_proto_msgTypes[26]
+	mi := &file_cervane_v1_days_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2921,7 @@ func (x *ShardDayStatus) String() string {
 func (*ShardDayStatus) ProtoMessage() {}
 
 func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[26]
+	mi := &file_cervane_v1_days_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2934,7 @@ func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDayStatus.ProtoReflect.Descriptor instead.
 func (*ShardDayStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardDayStatus) GetBusinessDate() uint32 {
@@ -2738,6 +2968,20 @@ func (x *ShardDayStatus) GetLedgerBusinessDates() []uint32 {
 func (x *ShardDayStatus) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardDayStatus) GetCloseProposal() *CloseProposal {
+	if x != nil {
+		return x.CloseProposal
+	}
+	return nil
+}
+
+func (x *ShardDayStatus) GetScheduleSetAtMs() int64 {
+	if x != nil {
+		return x.ScheduleSetAtMs
 	}
 	return 0
 }
@@ -2849,7 +3093,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\xee\x04\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\xef\x05\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
@@ -2863,7 +3107,22 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x15unscheduled_time_zone\x18\b \x01(\tR\x13unscheduledTimeZone\x12E\n" +
 	"\x14unconfirmed_time_gap\x18\t \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\x120\n" +
 	"\x14moved_archive_cursor\x18\n" +
-	" \x01(\x04R\x12movedArchiveCursor\"S\n" +
+	" \x01(\x04R\x12movedArchiveCursor\x12@\n" +
+	"\x0eclose_proposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12=\n" +
+	"\rcalendar_copy\x18\x1f \x01(\v2\x18.cervane.v1.CalendarCopyR\fcalendarCopy\"\xad\x01\n" +
+	"\rCloseProposal\x12#\n" +
+	"\rprevious_date\x18\x01 \x01(\rR\fpreviousDate\x12\x12\n" +
+	"\x04date\x18\x02 \x01(\rR\x04date\x12\x17\n" +
+	"\apay_due\x18\x03 \x01(\bR\x06payDue\x12!\n" +
+	"\fledger_count\x18\x04 \x01(\rR\vledgerCount\x12'\n" +
+	"\x05actor\x18\x05 \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\x97\x02\n" +
+	"\fCalendarCopy\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x125\n" +
+	"\bschedule\x18\x02 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12+\n" +
+	"\x12schedule_set_at_ms\x18\x03 \x01(\x03R\x0fscheduleSetAtMs\x122\n" +
+	"\x15unscheduled_time_zone\x18\x04 \x01(\tR\x13unscheduledTimeZone\x12%\n" +
+	"\x0euncovered_date\x18\x05 \x01(\rR\runcoveredDate\x12,\n" +
+	"\x12confirmed_until_ms\x18\x06 \x01(\x03R\x10confirmedUntilMs\"S\n" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
@@ -2901,7 +3160,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"lastCursor\x12<\n" +
 	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
 	"indexParts\x12\x19\n" +
-	"\bis_moved\x18\b \x01(\bR\aisMoved\"\xf1\x04\n" +
+	"\bis_moved\x18\b \x01(\bR\aisMoved\"\x8a\x06\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
@@ -2914,9 +3173,12 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fstore_time_zone\x18\x06 \x01(\v2\x14.cervane.v1.TimeZoneH\x00R\rstoreTimeZone\x12C\n" +
 	"\fconfirm_time\x18\a \x01(\v2\x1e.cervane.v1.ConfirmTimeRequestH\x00R\vconfirmTime\x124\n" +
 	"\n" +
-	"mark_moved\x18\x14 \x01(\v2\x13.cervane.v1.DaySealH\x00R\tmarkMoved\x12#\n" +
+	"mark_moved\x18\x14 \x01(\v2\x13.cervane.v1.DaySealH\x00R\tmarkMoved\x12J\n" +
+	"\x13store_calendar_copy\x18\x1e \x01(\v2\x18.cervane.v1.CalendarCopyH\x00R\x11storeCalendarCopy\x123\n" +
+	"\x13proposed_after_date\x18\x1f \x01(\rH\x01R\x11proposedAfterDate\x88\x01\x01\x12#\n" +
 	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
-	"\x04kind\"\x8e\x02\n" +
+	"\x04kindB\x16\n" +
+	"\x14_proposed_after_date\"\x8e\x02\n" +
 	"\rClosePayments\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x1f\n" +
 	"\vround_count\x18\x02 \x01(\rR\n" +
@@ -2951,7 +3213,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
 	"lastCursor\x12!\n" +
-	"\fposts_cursor\x18\x03 \x01(\x04R\vpostsCursor\"\xb3\x04\n" +
+	"\fposts_cursor\x18\x03 \x01(\x04R\vpostsCursor\"\xa0\x05\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2969,13 +3231,17 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17is_paused_without_lease\x18S \x01(\bR\x14isPausedWithoutLease\x12*\n" +
 	"\x11has_payments_left\x18\n" +
 	" \x01(\bR\x0fhasPaymentsLeft\x12\x18\n" +
-	"\aversion\x18\v \x01(\rR\aversion\"\xd8\x01\n" +
+	"\aversion\x18\v \x01(\rR\aversion\x125\n" +
+	"\bproposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\bproposal\x124\n" +
+	"\x16announced_ledger_count\x18\x1f \x01(\rR\x14announcedLedgerCount\"\xc7\x02\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
 	"\fledger_count\x18\x03 \x01(\rR\vledgerCount\x122\n" +
 	"\x15ledger_business_dates\x18\x04 \x03(\rR\x13ledgerBusinessDates\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\rR\aversion*}\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\x12@\n" +
+	"\x0eclose_proposal\x18\x06 \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12+\n" +
+	"\x12schedule_set_at_ms\x18\a \x01(\x03R\x0fscheduleSetAtMs*}\n" +
 	"\bDayPhase\x12\x19\n" +
 	"\x15DAY_PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDAY_PHASE_BEGUN\x10\x01\x12\x15\n" +
@@ -3003,7 +3269,7 @@ func file_cervane_v1_days_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_days_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cervane_v1_days_proto_goTypes = []any{
 	(DayPhase)(0),                   // 0: cervane.v1.DayPhase
 	(StatementFormat)(0),            // 1: cervane.v1.StatementFormat
@@ -3021,66 +3287,75 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*ArchiveBlock)(nil),            // 13: cervane.v1.ArchiveBlock
 	(*ArchiveLocation)(nil),         // 14: cervane.v1.ArchiveLocation
 	(*DayState)(nil),                // 15: cervane.v1.DayState
-	(*LaterChange)(nil),             // 16: cervane.v1.LaterChange
-	(*LedgerDay)(nil),               // 17: cervane.v1.LedgerDay
-	(*DaySeal)(nil),                 // 18: cervane.v1.DaySeal
-	(*DayCommand)(nil),              // 19: cervane.v1.DayCommand
-	(*ClosePayments)(nil),           // 20: cervane.v1.ClosePayments
-	(*PayDueCommand)(nil),           // 21: cervane.v1.PayDueCommand
-	(*StoreBlocksCommand)(nil),      // 22: cervane.v1.StoreBlocksCommand
-	(*SetCloseScheduleRequest)(nil), // 23: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),      // 24: cervane.v1.ConfirmTimeRequest
-	(*DayQuery)(nil),                // 25: cervane.v1.DayQuery
-	(*JournalRange)(nil),            // 26: cervane.v1.JournalRange
-	(*DayResult)(nil),               // 27: cervane.v1.DayResult
-	(*ShardDayStatus)(nil),          // 28: cervane.v1.ShardDayStatus
-	(*Actor)(nil),                   // 29: cervane.v1.Actor
-	(*StatementEntry)(nil),          // 30: cervane.v1.StatementEntry
-	(*ActionBatch)(nil),             // 31: cervane.v1.ActionBatch
+	(*CloseProposal)(nil),           // 16: cervane.v1.CloseProposal
+	(*CalendarCopy)(nil),            // 17: cervane.v1.CalendarCopy
+	(*LaterChange)(nil),             // 18: cervane.v1.LaterChange
+	(*LedgerDay)(nil),               // 19: cervane.v1.LedgerDay
+	(*DaySeal)(nil),                 // 20: cervane.v1.DaySeal
+	(*DayCommand)(nil),              // 21: cervane.v1.DayCommand
+	(*ClosePayments)(nil),           // 22: cervane.v1.ClosePayments
+	(*PayDueCommand)(nil),           // 23: cervane.v1.PayDueCommand
+	(*StoreBlocksCommand)(nil),      // 24: cervane.v1.StoreBlocksCommand
+	(*SetCloseScheduleRequest)(nil), // 25: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),      // 26: cervane.v1.ConfirmTimeRequest
+	(*DayQuery)(nil),                // 27: cervane.v1.DayQuery
+	(*JournalRange)(nil),            // 28: cervane.v1.JournalRange
+	(*DayResult)(nil),               // 29: cervane.v1.DayResult
+	(*ShardDayStatus)(nil),          // 30: cervane.v1.ShardDayStatus
+	(*Actor)(nil),                   // 31: cervane.v1.Actor
+	(*StatementEntry)(nil),          // 32: cervane.v1.StatementEntry
+	(*ActionBatch)(nil),             // 33: cervane.v1.ActionBatch
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
-	29, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
+	31, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
 	0,  // 3: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
 	4,  // 4: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
 	8,  // 5: cervane.v1.TimeZone.offsets:type_name -> cervane.v1.ZoneOffset
-	30, // 6: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	32, // 6: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
 	10, // 7: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
 	4,  // 8: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
 	12, // 9: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
 	14, // 10: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
 	9,  // 11: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
-	17, // 12: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
+	19, // 12: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
 	5,  // 13: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	31, // 14: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
+	33, // 14: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
 	7,  // 15: cervane.v1.DayState.time_zone:type_name -> cervane.v1.TimeZone
 	6,  // 16: cervane.v1.DayState.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	0,  // 17: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	18, // 18: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	29, // 19: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
-	14, // 20: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 21: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	14, // 22: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
-	17, // 23: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	21, // 24: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	22, // 25: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	18, // 26: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	23, // 27: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 28: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
-	24, // 29: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
-	18, // 30: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
-	10, // 31: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 32: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	26, // 33: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	14, // 34: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	17, // 35: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	15, // 36: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 17: cervane.v1.DayState.close_proposal:type_name -> cervane.v1.CloseProposal
+	17, // 18: cervane.v1.DayState.calendar_copy:type_name -> cervane.v1.CalendarCopy
+	31, // 19: cervane.v1.CloseProposal.actor:type_name -> cervane.v1.Actor
+	5,  // 20: cervane.v1.CalendarCopy.schedule:type_name -> cervane.v1.CloseSchedule
+	0,  // 21: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	20, // 22: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	31, // 23: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	14, // 24: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 25: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	14, // 26: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
+	19, // 27: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	23, // 28: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	24, // 29: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	20, // 30: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	25, // 31: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 32: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
+	26, // 33: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
+	20, // 34: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
+	17, // 35: cervane.v1.DayCommand.store_calendar_copy:type_name -> cervane.v1.CalendarCopy
+	10, // 36: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 37: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	28, // 38: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	14, // 39: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	19, // 40: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	15, // 41: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	16, // 42: cervane.v1.DayResult.proposal:type_name -> cervane.v1.CloseProposal
+	16, // 43: cervane.v1.ShardDayStatus.close_proposal:type_name -> cervane.v1.CloseProposal
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -3091,7 +3366,7 @@ func file_cervane_v1_days_proto_init() {
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_days_proto_msgTypes[17].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[19].OneofWrappers = []any{
 		(*DayCommand_Advance)(nil),
 		(*DayCommand_PayDue)(nil),
 		(*DayCommand_StoreBlocks)(nil),
@@ -3102,8 +3377,9 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_StoreTimeZone)(nil),
 		(*DayCommand_ConfirmTime)(nil),
 		(*DayCommand_MarkMoved)(nil),
+		(*DayCommand_StoreCalendarCopy)(nil),
 	}
-	file_cervane_v1_days_proto_msgTypes[23].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[25].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),
 		(*DayQuery_OpenLegsDate)(nil),
 		(*DayQuery_Journal)(nil),
@@ -3115,7 +3391,7 @@ func file_cervane_v1_days_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_days_proto_rawDesc), len(file_cervane_v1_days_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

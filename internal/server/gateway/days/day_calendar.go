@@ -42,10 +42,16 @@ func (s *Service) SetCloseSchedule(
 	}
 	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
 	s.recordDayActions(ctx)
-	ctx, cancel := context.WithTimeout(ctx, zonePublicationTimeout)
+	publicationCtx, cancel := context.WithTimeout(ctx, zonePublicationTimeout)
 	defer cancel()
-	if err := closing.PublishTimeZone(ctx, s.environment); err != nil {
-		s.logger.Warn("a ledger gets the calendar's time zone later", "error", err)
+	isCopied, publicationErr := closing.PublishCalendar(publicationCtx, s.environment)
+	if publicationErr != nil {
+		s.logger.Warn("a ledger gets the calendar's schedule or time zone later", "error", publicationErr)
+	}
+	if !isCopied {
+		if err := closing.InvalidateStandbySchedule(ctx, s.environment); err != nil {
+			return nil, err
+		}
 	}
 	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate, Resent: result.Resent}, nil
 }

@@ -191,10 +191,10 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	first := calendar.States[0]
+	lead := calendar.GetLeadState()
 	response := &pb.ListDaysResponse{
-		Days: calendar.ListDays(), Schedule: first.GetSchedule(), TimeZone: first.GetTimeZone().GetName(),
-		UnconfirmedTimeGap: first.GetUnconfirmedTimeGap(), AwaitsUpgrade: calendar.AwaitsUpgrade(),
+		Days: calendar.ListDays(), Schedule: lead.GetSchedule(), TimeZone: lead.GetTimeZone().GetName(),
+		UnconfirmedTimeGap: lead.GetUnconfirmedTimeGap(), AwaitsUpgrade: calendar.AwaitsUpgrade(),
 		UnreachableLedgers: calendar.UnreachableLedgers,
 	}
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
