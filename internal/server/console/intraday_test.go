@@ -24,7 +24,7 @@ func TestConsoleShowsShortfallsAndConfirmsADebt(t *testing.T) {
 	test.openRoute(t, "/shortfalls?without=farm")
 	test.waitForText(t, `1\s+mill\s+180\.00 \w+\s+180\.00`)
 	test.openRoute(t, "/participant?id=mill")
-	test.waitForText(t, `intraday payments, cash reserve 30\.00`, `(?i)Due\s+Deposit\s+1(\s+180\.00 \w+){2}`)
+	test.waitForText(t, `intraday payments, cash reserve 30\.00`, `(?i)Due\s+Deposit\s+After automatic moves\s+1(\s+180\.00 \w+){3}`)
 
 	test.signInAsParticipant(t, "farm")
 	test.openRoute(t, "/obligation?ledger=1&debtor=mill&id=debt-1")
@@ -32,4 +32,8 @@ func TestConsoleShowsShortfallsAndConfirmsADebt(t *testing.T) {
 	test.clickButton(t, "confirm-10000-")
 	test.waitForText(t, `You have confirmed the total of 100\.00`, `Confirmed total, at least\s+100\.00`)
 	test.saveScreenshot(t, "confirmed-debt")
+	test.submitForm(t, "consent", map[string]string{"minAmount": "60", "latestValueDate": "2099-01-31"})
+	test.waitForText(t, `You have consented to a total of at least 60\.00 \w+, due by 2099-01-31`, `Confirmed total, at least\s+60\.00`)
+	test.submitForm(t, "consent", map[string]string{"minAmount": "0"})
+	test.waitForText(t, `Confirmed total, at least\s+0\.00`, `at latest\s+2099-01-31`)
 }

@@ -34,7 +34,7 @@ func (b *browser) loseWriteReplies(t *testing.T) (restore func()) {
 	evaluateScript[bool](t, b, `window.originalFetch = fetch;
 		window.fetch = async (url, options) => {
 			const response = await originalFetch(url, options);
-			return /(Hold|Pay)Obligation$/.test(url) ? Promise.reject(new TypeError()) : response;
+			return /((Hold|Pay)Obligation|MoveFunds)$/.test(url) ? Promise.reject(new TypeError()) : response;
 		}; true`)
 	return func() { evaluateScript[bool](t, b, `window.fetch = originalFetch; true`) }
 }

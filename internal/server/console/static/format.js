@@ -109,3 +109,8 @@ export function shortenText(text, maxLength, others) {
   const end = start + tailLength;
   return `${characters.slice(0, 4).join('')}…${characters.slice(start, end).join('')}${end < characters.length ? '…' : ''}`;
 }
+
+/** Explains why parseAmount has refused text. @param {number} ledger @param {string} text */
+export function describeInvalidAmount(ledger, text) {
+  return `“${text}” is not a positive amount in this currency. Write it like ${formatMoney(ledger, 12_345_678n)}.`;
+}

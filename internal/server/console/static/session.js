@@ -22,3 +22,8 @@ export function isParticipant() {
 export function isOperator() {
   return session.identity.role === 'TOKEN_ROLE_OPERATOR';
 }
+
+/** Reports whether the token is a participant's, with each of permissions. @param {...string} permissions */
+export function isParticipantWith(...permissions) {
+  return isParticipant() && permissions.every((permission) => session.identity.permissions?.includes(permission));
+}

@@ -261,6 +261,9 @@
  * @property {WriteResult} ConfirmObligation
  * @property {ListResponse & {ledgers: ClosePreview[]}} GetClosePreview
  * @property {WriteResult} PayObligation
+ * @property {WriteResult & Cycle} MoveFunds
+ * @property {WriteResult} PostTrade
+ * @property {WriteResult} CancelTrade
  * @property {object} InjectFault
  */
 

@@ -8,27 +8,32 @@ import {session} from './session.js';
 
 /**
  * @typedef {object} Write
- * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation'} method
- * @property {{requestId: string, amount?: string, release?: boolean, valueDate?: string}} fields
+ * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation' | CashMethod} method
+ * @property {Partial<Record<TextField, string>> & {release?: boolean}} fields
  * @property {number} startedAtMs
+ * @property {string} [description]
  */
+/** @typedef {'MoveFunds' | 'PostTrade' | 'CancelTrade'} CashMethod */
+/** @typedef {'requestId' | 'amount' | 'valueDate' | 'minAmount' | 'latestValueDate'} TextField */
+/** The obligation that a write changes, or the name of its page. @typedef {ObligationKey | string} WriteKey */
 
 const STORAGE_PREFIX = 'cervane.write';
 const RETRY_INTERVAL_MS = 1000;
 /** After this long, only the user repeats a write. */
 const RETRY_TIMEOUT_MS = 120_000;
 
-/** @param {ObligationKey} key */
-function getStorageKey({ledger, debtor, id}) {
-  return JSON.stringify([STORAGE_PREFIX, session.identity.subject, ledger, debtor, id]);
+/** @param {WriteKey} key */
+function getStorageKey(key) {
+  const parts = typeof key === 'string' ? [key] : [key.ledger, key.debtor, key.id];
+  return JSON.stringify([STORAGE_PREFIX, session.identity.subject, ...parts]);
 }
 
-/** Returns this tab's write of an obligation that has no result. @param {ObligationKey} key @returns {Write | null} */
+/** Returns this tab's write with key that has no result. @param {WriteKey} key @returns {Write | null} */
 export function loadUnfinishedWrite(key) {
   return JSON.parse(sessionStorage.getItem(getStorageKey(key)) ?? 'null');
 }
 
-/** @param {ObligationKey} key */
+/** @param {WriteKey} key */
 export function deleteUnfinishedWrite(key) {
   sessionStorage.removeItem(getStorageKey(key));
 }
@@ -37,7 +42,7 @@ export function deleteUnfinishedWrite(key) {
 export function listUnfinishedWriteKeys() {
   return Object.keys(sessionStorage).filter((name) => name.startsWith(`["${STORAGE_PREFIX}"`))
     .map((name) => JSON.parse(name))
-    .filter(([, subject]) => subject === session.identity.subject)
+    .filter(([, subject, ledger]) => subject === session.identity.subject && typeof ledger === 'number')
     .map(([, , ledger, debtor, id]) => ({ledger, debtor, id}));
 }
 
@@ -49,7 +54,7 @@ export function isRepeatable(write) {
 /**
  * Resolves to the result of write, or rejects with an error that proves it had no effect. If the retries end
  * first, it resolves to undefined, and the write stays unfinished.
- * @param {ObligationKey} key
+ * @param {WriteKey} key
  * @param {Write} write
  * @param {AbortSignal} signal Ends the retries.
  * @param {(error: unknown) => void} handleRetry Receives each failure that leaves the result unknown.
@@ -60,7 +65,7 @@ export async function executeWrite(key, write, signal, handleRetry) {
   sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
   while (!signal.aborted && Date.now() < deadlineMs && getToken() === token && isRepeatable(write)) {
     try {
-      const result = await callApi(write.method, {...key, ...write.fields});
+      const result = await callApi(write.method, {...typeof key === 'string' ? {} : key, ...write.fields});
       deleteUnfinishedWrite(key);
       return result;
     } catch (error) {

@@ -3,8 +3,10 @@
 import {readListPage} from '../api.js';
 import {createBadge, createElement, createHeading, createIdText, createTable} from '../dom.js';
 import {formatMoney, formatTime, getEnumName} from '../format.js';
+import {isParticipantWith} from '../session.js';
 import {createPagedCard} from '../widgets/paging.js';
 import {createParticipantLink, getEmptyText} from '../widgets/tables.js';
+import {createTradeButtons, createTradeCard, openTradePanel} from '../widgets/trade-controls.js';
 import {createFilter, createParticipantFilter, getEnumValue, getListRequest, getListTitle} from './lists.js';
 
 /** @import {Page, Trade} from '../types.js' */
@@ -24,12 +26,13 @@ function listSideColumns(title, side) {
 export function createTradesPage(parameters) {
   const title = getListTitle('Open trades', parameters);
   const request = {...getListRequest(parameters), state: getEnumValue('TRADE_STATE_', parameters.get('state'))};
+  const panel = isParticipantWith('post') && openTradePanel();
   return {
     title,
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('trades', parameters),
-      createFilter('trades', parameters, 'state', [['', 'any state'], ['unmatched', 'unmatched'], ['matched', 'matched']])))],
+      createFilter('trades', parameters, 'state', [['', 'any state'], ['unmatched', 'unmatched'], ['matched', 'matched']]))), panel && createTradeCard(panel)],
     sections: [async () => {
       const response = await readListPage('ListTrades', request);
       return [createPagedCard(`${response.trades.length} shown`, {page: 'trades', parameters}, response, createTable([
@@ -40,6 +43,7 @@ export function createTradesPage(parameters) {
         {title: 'Settled slices', isNumeric: true, getCell: (trade) => `${trade.settledSliceCount} of ${trade.sliceCount}`},
         {title: 'Value date', getCell: ({valueDate}) => valueDate || undefined},
         {title: 'Posted (UTC)', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs).slice(0, 16)},
+        ...panel ? [{title: 'Actions', getCell: (/** @type {Trade} */ trade) => createTradeButtons(panel, trade)}] : [],
       ], response.trades, getEmptyText(response)))];
     }],
   };

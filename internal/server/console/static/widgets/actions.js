@@ -5,13 +5,12 @@ import {
   createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren,
 } from '../dom.js';
 import {getErrorMessage} from '../errors.js';
-import {formatClock, formatMoney, formatTime, parseAmount} from '../format.js';
+import {describeInvalidAmount, formatClock, formatMoney, formatTime, parseAmount} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {isParticipant, session} from '../session.js';
-import {
-  deleteUnfinishedWrite, executeWrite, isRepeatable, listUnfinishedWriteKeys, loadUnfinishedWrite,
-} from '../writes.js';
+import {deleteUnfinishedWrite, executeWrite, listUnfinishedWriteKeys, loadUnfinishedWrite} from '../writes.js';
 import {createObligationLink} from './tables.js';
+import {createInput, createUnfinishedWriteControls} from './write-panel.js';
 
 /** @import {Obligation, ObligationKey, Tone} from '../types.js' */
 /** @import {Write} from '../writes.js' */
@@ -67,7 +66,11 @@ export class ActionPanel {
   }
 
   /** @param {Write} write @returns {[progress: string, success: string]} */
-  #describeWrite({method, fields: {amount, release, valueDate}}) {
+  #describeWrite({method, fields: {amount, release, valueDate, minAmount, latestValueDate}}) {
+    if (minAmount) {
+      const bounds = `a total of at least ${formatMoney(this.#key.ledger, minAmount)}${latestValueDate && `, due by ${latestValueDate}`}`;
+      return [`Consenting to ${bounds}`, `You have consented to ${bounds}`];
+    }
     if (method === 'ConfirmObligation') {
       const terms = `the total of ${formatMoney(this.#key.ledger, amount ?? '0')}${valueDate && ` on ${valueDate}`}`;
       return [`Confirming ${terms}`, `You have confirmed ${terms}`];
@@ -158,15 +161,6 @@ export class ActionPanel {
     this.#renderControls();
   }
 
-  /** Every button is always shown, so that a second click never reaches another one. */
-  #createUnfinishedWriteControls() {
-    const [write, retries] = [loadUnfinishedWrite(this.#key), this.#retryController];
-    return write && createElement('div', {class: 'row'},
-      createButton('stop', 'Stop retrying', () => this.#stopRetries(), retries?.signal.aborted ?? true),
-      createButton('repeat', 'Send it again', () => this.#repeatWrite(), Boolean(retries) || !isRepeatable(write)),
-      createButton('discard', 'Discard it', () => this.#discardWrite(), Boolean(retries)));
-  }
-
   /** @param {HTMLFormElement} form */
   #submitPayment(form) {
     if (this.#isBusy) {
@@ -175,8 +169,7 @@ export class ActionPanel {
     const text = getFormInput(form, 'amount').value;
     const amount = parseAmount(this.#key.ledger, text);
     if (amount === undefined) {
-      const example = formatMoney(this.#key.ledger, 12_345_678n);
-      this.#showNotice('bad', `“${text}” is not a positive amount in this currency. Write it like ${example}.`);
+      this.#showNotice('bad', describeInvalidAmount(this.#key.ledger, text));
     } else if (amount > BigInt(this.#obligation?.amount ?? 0)) {
       this.#showNotice('bad', 'That is more than is left to pay.');
     } else {
@@ -217,6 +210,31 @@ export class ActionPanel {
       () => this.#startWrite('ConfirmObligation', {amount, valueDate}), this.#isBusy || isConfirmed);
   }
 
+  /** An empty input keeps its bound. @param {HTMLFormElement} form */
+  #submitConsent(form) {
+    const {amount = '0', valueDate = '', confirmation} = this.#obligation ?? {};
+    const text = getFormInput(form, 'minAmount').value.trim();
+    const minAmount = /^0+(\.0+)?$/.test(text) ? 0n : parseAmount(this.#key.ledger, text);
+    if (this.#isBusy || !confirmation) {
+      return;
+    }
+    if (text !== '' && minAmount === undefined) {
+      this.#showNotice('bad', describeInvalidAmount(this.#key.ledger, text));
+      return;
+    }
+    const latestValueDate = getFormInput(form, 'latestValueDate').value || confirmation.latestValueDate;
+    form.reset();
+    this.#startWrite('ConfirmObligation',
+      {amount, valueDate, minAmount: String(minAmount ?? confirmation.minAmount), latestValueDate});
+  }
+
+  #createConsentForm() {
+    return createForm('consent', (form) => this.#submitConsent(form),
+      createInput('minAmount', 'Lowest total', {inputmode: 'decimal'}),
+      createInput('latestValueDate', 'Latest value date', {type: 'date'}),
+      createElement('button', {name: 'consent', 'aria-disabled': String(this.#isBusy)}, 'Consent to this change'));
+  }
+
   #renderControls() {
     const [obligation, isBusy] = [this.#obligation, this.#isBusy];
     const isOpen = obligation?.state === 'OBLIGATION_STATE_OPEN';
@@ -232,9 +250,11 @@ export class ActionPanel {
         createButton('hold', 'Hold', () => this.#startWrite('HoldObligation', {release: false}), isBusy || isHeld),
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
           isBusy || !isHeld),
-        isDebtor ? this.#createValueDateForm() : this.#createConfirmButton(obligation)),
+        isDebtor ? this.#createValueDateForm() : this.#createConfirmButton(obligation),
+        !isDebtor && Boolean(obligation.confirmation) && this.#createConsentForm()),
       // The notice changes its height, so no control follows it.
-      this.#createUnfinishedWriteControls(),
+      createUnfinishedWriteControls(this.#key, this.#retryController,
+        {stop: () => this.#stopRetries(), repeat: () => this.#repeatWrite(), discard: () => this.#discardWrite()}),
       createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));
     patchChildren(this.element, createElement('div', {}, card));
     ActionPanel.renderWriteNotices();
