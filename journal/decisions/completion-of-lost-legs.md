@@ -71,6 +71,9 @@ A suspension for all ledgers was silently absent from the ledger that had lost i
 [added ledger](inherited-controls.md) does, would undo an exemption on this one, even after a decision that lost nothing. So only the members that an operator has configured during the loss
 are compared, after the legs, and once for each loss. A lifted restriction has no such mark, and stays in force. A member's own change is no operator's action, so it repeats that like its other writes.
 
+A restored suspension at first refused the legs of a second run, as after a repeated deposit. That run then ended the completion with the cycle split. Restoring the controls only at the end would have lost them if the
+operator resumed the ledger instead. So a completed leg and a restored debt now ignore suspensions and caps: they have passed those of their own time. A suspended member's own repeated post is still refused.
+
 ## The audit
 
 It exempted every leg with the cause `COMPLETION` from the timeouts, so a ledger could have hidden any late claim that way. Such a leg now needs an earlier accepted loss of its ledger, and a first timeout within an hour of the last one.

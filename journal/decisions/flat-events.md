@@ -32,3 +32,9 @@ A redirect is a failure, because Go would follow a 302 with a GET, whose 200 wou
 With `--from-now`, the file records that choice before any event arrives, and each ledger's first cursor at once. Otherwise a crash would start that ledger at a later tip.
 
 Neither conda-forge nor Debian has a Kafka broker, so the test uses `kfake`.
+
+## Retry-After, and a real broker
+
+A webhook's `Retry-After` only lengthens the relay's own delay, to at most 15 minutes, so that one wrong header cannot stop it until its events expire.
+
+Debian and conda-forge have clients of Kafka, but neither its broker nor Redpanda, so the producer is still tested only against `kfake`.

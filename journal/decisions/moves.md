@@ -25,6 +25,22 @@ A few cents can turn a large cycle of debts across ledgers indefinitely: one run
 **A repeated request** may choose another provider. So the shard keeps a second used ID with a digest of the request's fields alone, which repeats the verdict after the history has expired.
 Omitting the provider from the submission's own digest would have changed markers and outcomes without a shard.
 
+**The audit** recomputes each provider's sum from the legs. An account's event does not say whether an equal limit was set again, so it then keeps the lower of the sum and 0. It can miss an excess, but reports no false one.
+
+## The preview and the advice
+
+Both left the moves out, so they showed a shortfall that the close would pay.
+
+| Option for the preview | Verdict |
+|---|---|
+| Subtract each member's spare cash from its shortfall | Most spare cash is received in a later round. Not built |
+| Repeat each ledger's preview with the moved funds | A scan of every debt for each of about 40 rounds. Not built |
+| **Each ledger returns what its own funds leave unpaid, and the gateway runs the rounds** | Chosen. It uses the close's planner and payments, and gave the close's exact unpaid counts and amounts for 600 random debts |
+
+`BenchmarkMoves` has 40,000 members on 14 ledgers with 349,883 such debts, and took 5.3 s in one run on a busy machine. Above 500,000 debts or 200,000 accounts, a ledger's answer says that it omits its moves.
+
+The advice keeps `deposit`, which needs nobody else, and adds `movable`: the planner's result for that member and the providers alone. Lowering `deposit` would have made it depend on who uses the providers first.
+
 ## Measurements
 
 The day above has 40,000 members on 14 ledgers. Each deposits its net debit, divided among its ledgers, and one provider has equal cash on every ledger.

@@ -15,6 +15,17 @@ One operator's token could deposit 10^16 USD. A trading program's token could wi
 Paying a debt needs `funds`, although it changes an obligation: otherwise a trading token could post a debt to an accomplice and pay it.
 That token can still post the debt, and cycles or the close may pay it. A member that fears this must watch its events.
 
+Posting a trade at first needed only `post`. It now needs `funds` too, like an urgent debt, because it differs from the other ways in which a post spends cash:
+
+| Way | What bounds it |
+|---|---|
+| A cycle | The member receives as much as it pays, in the same currency |
+| Intraday payments | The member has opted in, with `funds` |
+| The close | The member has until the cut-off to cancel or hold the debt, unless it has been confirmed |
+| A trade | Nothing: an accomplice matches any rate, and it settles within a second |
+
+A fifth permission for trades would separate nothing, since such a trade equals a transfer. Cancelling one spends nothing, and needs `post`.
+
 A token that a member issues has its issuer's epoch and names it as an ancestor, and the registry is not asked to admit the member. So a token that is being revoked
 cannot renew itself through a child. The child ends no later than its issuer's renewals, and so the ledgers need to keep its revocation only that long.
 With the limit of 100 tokens, a member cannot fill the revocations, which every ledger and gateway holds.

@@ -35,9 +35,28 @@ None of the rejected ones was built.
 | Submitting without reading funds | It saves one read, but an unfunded party would put the other's cash in escrow at every sweep. |
 | Found cycles through several currencies | They clear one more point of a day's value, and save no cash. |
 
+## A retired second ledger
+
+The ledger of the second side does not know the trade, so the gateway asks the other ledgers before a retirement. But they did not know of the retirement, and accepted trades that could never settle.
+
+| Option | Verdict |
+|---|---|
+| The gateway reads the second ledger before each post | A further round trip, a dependency on that ledger, and still a race with the retirement |
+| Announce the retirement first, and take that back if it is refused | A gateway's failure leaves a live ledger without trades, and two attempts can undo each other |
+| **Tell the lower-numbered ledgers afterwards** | Chosen. The fact is final, so any gateway may repeat it |
+
+The note makes a ledger refuse such posts, and cancel the trades that came between the check and the note. A sweep that finds a due trade with a retired ledger sends it too, which covers a gateway's
+failure and a lost note. If the retired ledger itself loses its retirement, the others still refuse trades with it.
+
+## What the audit checks
+
+- **Pending slices without a leg** are the half of a trade that a loss has left unpaid. One accepted loss had excused them for ever. They now fail the audit until their leg is completed. If the audited period begins with such an event, the leg has an hour to appear.
+  A trade without any event in the period is not seen.
+- **`day verify`** compared only the presence of both sides, because a statement had no second amount. An entry now has `counter_amount`, and each party's two entries must mirror each other.
+
 ## Cost
 
-The ledger of the second side does not know the trade. So the gateway asks the other ledgers before a retirement, a trade that is posted for a retired second ledger can only be cancelled, and automatic moves do not fund trades.
+Automatic moves do not fund trades.
 
 ## Measurements
 

@@ -45,11 +45,25 @@ At its binding and at each loss, the ledger takes a new incarnation ID. Two atte
 so a ledger that has applied it knows every payout of its earlier incarnations. Until then, and until those are repeated, it moves no money and cannot be resumed; otherwise a member could spend the funds that it had withdrawn.
 While it reads the lost interval it credits every name, because returning the deposit of a forgotten member that had withdrawn it stopped all payouts.
 
+### A copy from before the binding
+
+Such a ledger does not know that it had a vault, and `bind` was refused until it was resumed. It then credited the first 500 events, and a member spent funds whose payout came in a later report.
+It also returned the deposit of a forgotten member that had withdrawn it. Either leaves an overpayment that nobody can repeat, which stops all payouts. `TestRestoredLedgerPaysNothingTwice` showed the first on real processes.
+
+| Option | Verdict |
+|---|---|
+| Only allow `bind` while payments are suspended | An operator who resumes first, or binds a new cluster, still has the fault |
+| Suspend at the first event of another incarnation | Deposits can precede that event by more than one report |
+| Every binding suspends the ledger until an operator resumes it | Safe, but a further step in every setup |
+| **Events that precede the ledger's own incarnation suspend it, and its start ends that** | Chosen, with the first option. Only those events fund the ledger, so nothing can be spent earlier |
+
+An overpayment, an operator's pause or a loss leaves the end to the operator. The price is that a misspelt deposit from before the first incarnation is credited to its name instead of returned.
+
 ## Result
 
-`go test -C evm ./attestor -run UnderFaults -operation-count 10000 -seed 77`, one run of 56 s on a busy machine: 4,681 final deposits and 5,532 withdrawals reconciled exactly with each member's balance, each
+`go test -C evm ./attestor -run UnderFaults -operation-count 10000 -seed 4127`, one run of 49 s on 3 cores of a busy machine, with the fencing token and the rule above: 4,921 final deposits and 5,558 withdrawals reconciled exactly with each member's balance, each
 recipient's tokens and the vault's holdings. The faults were reorganisations of 1 to 3 blocks, dropped transactions, fee spikes, finality stalls, outages of the chain during which a cycle settled,
-and kills of the ledger's leader and the log archive. The attestors ran in the test's process, and were cancelled and replaced instead of killed. That run preceded the fencing token.
+and kills of the ledger's leader and the log archive. The attestors ran in the test's process, and were cancelled and replaced instead of killed. A run with seed 77, before the fencing token, had reconciled 4,681 and 5,532.
 
 ## Not built
 

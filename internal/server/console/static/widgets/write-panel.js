@@ -39,7 +39,7 @@ export function createUnfinishedWriteControls(key, retries, {stop, repeat, disca
  * @param {Record<string, string>} attributes
  */
 export function createInput(name, label, attributes = {required: ''}) {
-  return createElement('input', {name, 'aria-label': label, placeholder: label, autocomplete: 'off', size: 12, ...attributes});
+  return createElement('input', {name, 'aria-label': label, placeholder: label, autocomplete: 'off', size: 15, ...attributes});
 }
 
 /** @param {string} name @param {string} label */
