@@ -49,7 +49,7 @@ func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
 			load := &benchmark.Load
 			load.ParticipantCount, load.Rate, load.Duration = 40, 200, 5*time.Second
 			if benchmark.Name == "members" {
-				load.Rate, load.Duration = 20, memberPhaseCount*time.Second
+				load.Rate, load.Duration = 20, 8*time.Second
 			}
 			load.InvoiceCount, load.DayCount = 200, 2
 			load.Market.DealerCount, load.Market.BrokerShare = 5, 0.2

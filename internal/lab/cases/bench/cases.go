@@ -32,7 +32,8 @@ func List(seed uint64) []Benchmark {
 	tiered, sparse := createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
 	tiered.Rate, tiered.Duration, sparse.Duration = 120_000, fullDuration, fullDuration
 	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered, sparse), listRecoveryCases(tiered),
-		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak), listInvoiceCases(peak), []Benchmark{newMembersCase(peak), newTradesCase(peak)})
+		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak), listInvoiceCases(peak), listMemberCases(peak),
+		[]Benchmark{newTradesCase(peak)})
 }
 
 func listUnequalCases(tiered, sparse Load) []Benchmark {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -17,49 +18,62 @@ import (
 )
 
 const (
-	// gatewayCoreCount is divided among the gateways.
+	// gatewayCoreCount, or a quarter of a smaller machine, is divided among the gateways.
 	gatewayCoreCount = 8
-	// The traffic has memberPhaseCount phases of equal duration. These are the indexes at which its periods begin.
-	steadyPhase, overloadPhase, recoveryPhase, failoverPhase, memberPhaseCount = 0, 2, 4, 6, 8
+	// The traffic has periods of equal duration, each of which has phasesPerPeriod phases.
+	phasesPerPeriod = 2
+	// A gateway is killed at the start of failoverPeriod. overloadPeriod has overloadFactor times the rate.
+	steadyPeriod, overloadPeriod, recoveryPeriod, failoverPeriod = "steady", "overload", "recovery", "failover"
 	// maxIdleDuration covers several reports of progress to each member.
 	maxIdleDuration = 20 * time.Second
 )
 
-func newMembersCase(peak Load) Benchmark {
+func listMemberCases(peak Load) []Benchmark {
+	const resumptionTarget = "every stream resumed in 15 s, and no event lost or repeated"
 	// A chain and its share of the unmatched debts are 4.2 posts.
 	peak.Rate, peak.Duration, peak.ChangesPerSecond, peak.DeferAudit = 4750, 2*time.Minute, 0, true
-	return Benchmark{
-		Name:    "members",
-		Summary: "40,000 connected members: idle, at 20,000 single posts/s, at three times that, and with a gateway killed",
-		Target: "idle on 3 GiB and 0.5 cores of gateways; p99 <= 1 s to the event on 8; no collapse; " +
-			"every stream resumed in 15 s, and no event lost or repeated",
-		// Three gateways hold all connections under a limit of 16,384 open files.
-		Overrides: []string{"gateway_count=4"}, Load: peak, execute: executeMembers, NeedsOwnClusters: true,
+	newCase := func(name, summary, target string, periods ...string) Benchmark {
+		return Benchmark{
+			Name: name, Summary: summary, Target: target, Load: peak, NeedsOwnClusters: true,
+			// Three gateways hold all connections under a limit of 16,384 open files.
+			Overrides: []string{"gateway_count=4"},
+			execute:   func(ctx context.Context, s *session) error { return executeMembers(ctx, s, periods) },
+		}
+	}
+	return []Benchmark{
+		newCase("members", "40,000 connected members: idle, at 20,000 single posts/s, at three times that, and with a gateway killed",
+			"idle on 3 GiB and 0.5 cores of gateways; p99 <= 1 s to the event on 8; no collapse; "+resumptionTarget,
+			steadyPeriod, overloadPeriod, recoveryPeriod, failoverPeriod),
+		newCase("members-failover", "A gateway killed while 40,000 connected members send 20,000 single posts/s",
+			resumptionTarget, steadyPeriod, failoverPeriod),
 	}
 }
 
 // membersRun is the state of one execution of the members case.
 type membersRun struct {
 	*session
-	day           workload.Parameters
-	names         []string
-	phaseDuration time.Duration
-	gateways      []config.NodeID
-	local         *cluster.Local
-	pool          *memberload.Pool
+	day            workload.Parameters
+	names, periods []string
+	phaseDuration  time.Duration
+	gateways       []config.NodeID
+	local          *cluster.Local
+	pool           *memberload.Pool
 }
 
-func executeMembers(ctx context.Context, s *session) error {
-	r := &membersRun{session: s, day: s.load.Parameters, phaseDuration: s.load.Duration / memberPhaseCount}
+func executeMembers(ctx context.Context, s *session, periods []string) error {
+	phaseCount := phasesPerPeriod * len(periods)
+	r := &membersRun{session: s, day: s.load.Parameters, periods: periods, phaseDuration: s.load.Duration / time.Duration(phaseCount)}
 	if r.phaseDuration < time.Second {
-		return fmt.Errorf("duration=%s, expected at least %d s", s.load.Duration, memberPhaseCount)
+		return fmt.Errorf("duration=%s, expected at least %d s", s.load.Duration, phaseCount)
 	}
-	overloadStart, overloadEnd := overloadPhase*r.phaseDuration, recoveryPhase*r.phaseDuration
 	r.day.LedgerCount = s.Settings.LedgerCount
-	r.day.Variations = append(slices.Clone(r.day.Variations), workload.Variation{Name: "rate", Points: []workload.Point{
-		{Factor: 1}, {Offset: overloadStart, Factor: 1}, {Offset: overloadStart, Factor: overloadFactor},
-		{Offset: overloadEnd, Factor: overloadFactor}, {Offset: overloadEnd, Factor: 1}, {Offset: r.day.Duration, Factor: 1},
-	}})
+	if index := slices.Index(periods, overloadPeriod); index >= 0 {
+		start, end := r.getPeriodStart(index), r.getPeriodStart(index+1)
+		r.day.Variations = append(slices.Clone(r.day.Variations), workload.Variation{Name: "rate", Points: []workload.Point{
+			{Factor: 1}, {Offset: start, Factor: 1}, {Offset: start, Factor: overloadFactor},
+			{Offset: end, Factor: overloadFactor}, {Offset: end, Factor: 1}, {Offset: r.day.Duration, Factor: 1},
+		}})
+	}
 	generator, err := workload.New(r.day)
 	if err != nil {
 		return err
@@ -78,6 +92,10 @@ func executeMembers(ctx context.Context, s *session) error {
 	return err
 }
 
+func (r *membersRun) getPeriodStart(index int) time.Duration {
+	return time.Duration(phasesPerPeriod*index) * r.phaseDuration
+}
+
 // limitGatewayCores restarts each gateway with its share of gatewayCoreCount.
 func (r *membersRun) limitGatewayCores(ctx context.Context) error {
 	for _, id := range r.gateways {
@@ -86,7 +104,7 @@ func (r *membersRun) limitGatewayCores(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		file.MaxProcs = max(gatewayCoreCount/len(r.gateways), 1)
+		file.MaxProcs = max(min(gatewayCoreCount, runtime.NumCPU()/4)/len(r.gateways), 1)
 		if err := file.Save(path); err != nil {
 			return err
 		}
@@ -149,24 +167,14 @@ func (r *membersRun) measureTraffic(ctx context.Context, traffic replay.Traffic)
 	if err := r.pool.StartPosts(traffic.StartTime, r.phaseDuration); err != nil {
 		return err
 	}
-	periods := []struct {
-		name            string
-		phase, endPhase int
-	}{
-		{name: "steady", phase: steadyPhase, endPhase: overloadPhase},
-		{name: "overload", phase: overloadPhase, endPhase: recoveryPhase},
-		{name: "recovery", phase: recoveryPhase, endPhase: failoverPhase},
-		{name: "failover", phase: failoverPhase, endPhase: memberPhaseCount},
-	}
-	for _, period := range periods {
-		if period.phase == failoverPhase && len(r.gateways) > 1 {
+	for index, period := range r.periods {
+		if period == failoverPeriod && len(r.gateways) > 1 {
 			// The gateway stays down until the members have been verified.
 			defer r.local.StopProcess(r.gateways[len(r.gateways)-1], false)()
 			if err := r.measureResumption(ctx, traffic); err != nil {
 				return err
 			}
-		} else if err := r.measureGateways(ctx, period.name,
-			traffic.StartTime.Add(time.Duration(period.endPhase)*r.phaseDuration)); err != nil {
+		} else if err := r.measureGateways(ctx, period, traffic.StartTime.Add(r.getPeriodStart(index+1))); err != nil {
 			return err
 		}
 	}
@@ -174,9 +182,9 @@ func (r *membersRun) measureTraffic(ctx context.Context, traffic replay.Traffic)
 	if err != nil {
 		return err
 	}
-	phases := append(result.Phases, make([]memberload.Phase, memberPhaseCount)...)
-	for _, period := range periods {
-		r.addPostFigures(period.name, phases[period.phase:period.endPhase])
+	phases := append(result.Phases, make([]memberload.Phase, phasesPerPeriod*len(r.periods))...)
+	for index, period := range r.periods {
+		r.addPostFigures(period, phases[phasesPerPeriod*index:][:phasesPerPeriod])
 	}
 	r.AddFigure("events delivered and verified", float64(result.EventCount), "events")
 	r.AddCheck(result.EventCount > 0 && result.WrongStreamCount == 0 && result.MissingPostCount == 0,
