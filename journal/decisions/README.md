@@ -76,6 +76,7 @@
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
+- [Recovering from members' overload, and from a gateway's failure](overload-recovery.md)
 - [Under overload the gateway refuses first](overload.md)
 - [The number of obligations that a leg pays](pair-window.md)
 - [Reveal on every ledger at once](parallel-reveal.md)

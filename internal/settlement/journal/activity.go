@@ -95,7 +95,7 @@ func (v *View) VisitEventRecords(
 ) (isComplete bool, err error) {
 	reader, eventCount := &v.reader, uint64(0)
 	for reader.Reset(batch); reader.ReadRecord(); {
-		if !reader.HasParty(uint32(v.activity.term)) || !reader.hasEvent() {
+		if !reader.HasParty(uint32(v.activity.term)) || !reader.HasEvent() {
 			continue
 		}
 		if eventCount++; eventCount <= skippedCount {

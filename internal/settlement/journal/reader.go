@@ -27,6 +27,35 @@ type Reader struct {
 	schedule         schedule
 	allocationCount  int
 	includesRequests bool
+	// sharedOffsets is that of ReaderPosition.
+	sharedOffsets [sharedKindCount]uint32
+}
+
+// ReaderPosition is a Reader's state between two records of a batch of less than 4 GiB.
+type ReaderPosition struct {
+	offset uint32
+	// sharedOffsets locates, by kind less kindPrefix, the last record of that kind. It is 0 if there has been none.
+	sharedOffsets [sharedKindCount]uint32
+}
+
+// GetPosition returns the position from which ReadRecord continues.
+func (r *Reader) GetPosition() ReaderPosition {
+	return ReaderPosition{offset: uint32(r.records.Offset), sharedOffsets: r.sharedOffsets}
+}
+
+// ResetAt is Reset that then skips to position, which a Reader of the same batch has returned.
+func (r *Reader) ResetAt(batch []byte, position ReaderPosition) {
+	r.Reset(batch)
+	d := &r.records
+	for _, offset := range position.sharedOffsets {
+		if offset != 0 {
+			d.Offset = int(offset)
+			r.Kind = Kind(d.ReadUint8())
+			r.body = flat.Decoder{Data: d.ReadBytes()}
+			r.readSharedValues(offset)
+		}
+	}
+	d.Offset = int(position.offset)
 }
 
 // Reset moves to the start of batch. An empty batch, as in a heartbeat, has no records.
@@ -62,6 +91,7 @@ func (r *Reader) GetError() error {
 // ReadRecord moves to the next record. It returns false at the end or after an error.
 func (r *Reader) ReadRecord() bool {
 	for d, body := &r.records, &r.body; d.HasMore() && !body.IsMalformed(); {
+		offset := uint32(d.Offset)
 		r.Kind = Kind(d.ReadUint8())
 		*body = flat.Decoder{Data: d.ReadFixed(d.ReadUint())}
 		switch r.Kind {
@@ -72,7 +102,7 @@ func (r *Reader) ReadRecord() bool {
 		case KindPaused:
 			r.Payer, r.Payee = NoAccount, NoAccount
 		default:
-			r.readSharedValues()
+			r.readSharedValues(offset)
 			if !r.includesRequests || r.Kind != kindActor || !body.HasMore() {
 				continue
 			}
@@ -83,7 +113,8 @@ func (r *Reader) ReadRecord() bool {
 	return false
 }
 
-func (r *Reader) readSharedValues() {
+// readSharedValues takes the offset of the current record.
+func (r *Reader) readSharedValues(offset uint32) {
 	switch d := &r.body; r.Kind {
 	case kindPrefix:
 		r.prefix = aliasString(d.Data)
@@ -101,7 +132,9 @@ func (r *Reader) readSharedValues() {
 		r.TimeMS = d.ReadInt()
 	default:
 		d.MarkMalformed()
+		return
 	}
+	r.sharedOffsets[r.Kind-kindPrefix] = offset
 }
 
 // HasParty reports whether the current record concerns account.

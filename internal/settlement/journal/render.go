@@ -50,11 +50,7 @@ func (r *Renderer) AppendBatch(buffer []byte, cursor uint64, batch []byte) ([]by
 
 // AppendEvent decodes the current record of reader, and appends its pb.LedgerEvent, or nothing if it has none.
 func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
-	event := appendIntField(buffer, field.LedgerEventTimeMS, reader.TimeMS)
-	// The audit takes an event's last field for its kind.
-	if reader.Actor.Subject != "" {
-		event = appendActor(event, reader.Actor)
-	}
+	event := appendEventPrefix(buffer, reader)
 	switch reader.Kind {
 	case KindObligation:
 		reader.DecodeObligation(&r.change)
@@ -83,12 +79,21 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 	}
 }
 
-// hasEvent reports whether AppendEvent appends something for the current record, without decoding it.
-func (r *Reader) hasEvent() bool {
+// HasEvent reports whether AppendEvent appends something for the current record, without decoding it.
+func (r *Reader) HasEvent() bool {
 	if body := r.body; r.Kind == KindObligation {
 		return pb.ObligationAction(body.ReadUint8()&actionMask) != pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED
 	}
 	return r.Kind == KindLeg || r.Kind == KindTransfer || r.Kind == KindAccount || r.Kind == KindPaused || r.Kind == KindEvent
+}
+
+// appendEventPrefix appends the fields that every kind has. The audit takes an event's last field for its kind.
+func appendEventPrefix(buffer []byte, reader *Reader) []byte {
+	buffer = appendIntField(buffer, field.LedgerEventTimeMS, reader.TimeMS)
+	if reader.Actor.Subject == "" {
+		return buffer
+	}
+	return appendActor(buffer, reader.Actor)
 }
 
 func appendActor(buffer []byte, actor Actor) []byte {

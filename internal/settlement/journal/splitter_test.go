@@ -52,7 +52,7 @@ func renderRecords(t *rapid.T, batch []byte, account uint32) (events []string) {
 	var reader Reader
 	for reader.Reset(batch); reader.ReadRecord(); {
 		if reader.HasParty(account) {
-			hasEvent, event := reader.hasEvent(), renderer.AppendEvent(nil, &reader)
+			hasEvent, event := reader.HasEvent(), renderer.AppendEvent(nil, &reader)
 			if hasEvent != (len(event) > 0) {
 				t.Fatalf("record of kind=%d has has_event=%t and event=%x", reader.Kind, hasEvent, event)
 			}

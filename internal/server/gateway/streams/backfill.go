@@ -1,10 +1,8 @@
 package streams
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -74,13 +72,13 @@ func (s *feedSubscription) prependRecords(ctx context.Context, endCursor uint64)
 	byteCount := 0
 	err := s.ledger.Client.Subscribe(ctx, machine.StreamEvents, startCursor, func(cursor uint64, _ int64, data []byte) error {
 		if len(data) > 0 && cursor <= endCursor {
-			records, byteCount = append(records, journalRecord{cursor: cursor, data: bytes.Clone(data)}), byteCount+len(data)
+			records, byteCount = append(records, journalRecord{cursor: cursor, data: data}), byteCount+len(data)
 			if err := s.ledger.Names.PrepareRenderer(ctx, &renderer.Renderer, data); err != nil {
 				return err
 			}
 		}
 		switch {
-		case byteCount > maxWindowBytes:
+		case byteCount > minWindowBytes:
 			return errBackfillTooLarge
 		case cursor >= endCursor:
 			return errBackfillComplete
@@ -96,12 +94,10 @@ func (s *feedSubscription) prependRecords(ctx context.Context, endCursor uint64)
 		return errBackfillTooLarge
 	}
 	// The table of names only grows, so the longer one covers every record.
-	if renderer.Names.GetCount() > s.renderer.Names.GetCount() {
-		s.renderer.Names = renderer.Names
+	if renderer.Names.GetCount() > s.accounts.names.GetCount() {
+		s.accounts.names = renderer.Names
 	}
-	records, s.window = slices.Concat(records, s.window.records), &recordWindow{startCursor: startCursor}
-	for _, record := range records {
-		s.window.addRecord(record, &s.renderer.Names)
-	}
+	s.window.prependRecords(startCursor, records)
+	s.window.evictRecords(getWindowLimit(len(s.listeners)))
 	return nil
 }

@@ -1,7 +1,10 @@
 package streams
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/server/gateway/presence"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -35,65 +38,66 @@ func (b *eventBatch) addEvent(event *pb.LedgerEvent, participant string) {
 type eventRenderer struct {
 	journal.Renderer
 	encodedEvent []byte
-	// storage is nil before the first event.
-	storage *eventStorage
 }
 
-// eventStorage holds the messages of the frequent kinds of event, whose allocation would cost more than their decoding.
-type eventStorage struct {
-	event            pb.LedgerEvent
-	legKind          pb.LedgerEvent_Leg
-	legEvent         pb.LegEvent
-	terms            pb.SwapTerms
-	leg              pb.Leg
-	status           pb.LegStatus
-	obligationKind   pb.LedgerEvent_Obligation
-	obligationChange pb.ObligationEvent
-	obligation       pb.Obligation
-}
-
-// decodeEvent decodes encodedEvent, whose record has kind. The result is valid until either changes.
-func (r *eventRenderer) decodeEvent(kind journal.Kind) (*pb.LedgerEvent, error) {
-	if r.storage == nil {
-		r.storage = &eventStorage{}
+// listEventParties returns the distinct accounts that get an event of the current record of reader, and journal.NoAccount
+// for the other elements.
+func listEventParties(reader *journal.Reader) [2]uint32 {
+	switch {
+	case !reader.HasEvent():
+		return [...]uint32{journal.NoAccount, journal.NoAccount}
+	case reader.Payer == reader.Payee:
+		return [...]uint32{reader.Payer, journal.NoAccount}
 	}
-	s := r.storage
-	switch *s = (eventStorage{}); kind {
-	case journal.KindLeg:
-		s.event.Kind, s.legKind.Leg = &s.legKind, &s.legEvent
-		s.legEvent.Terms, s.legEvent.Leg, s.legEvent.Status = &s.terms, &s.leg, &s.status
-	case journal.KindObligation:
-		s.event.Kind, s.obligationKind.Obligation = &s.obligationKind, &s.obligationChange
-		s.obligationChange.Obligation = &s.obligation
-	}
-	return &s.event, s.event.UnmarshalVTUnsafe(r.encodedEvent)
+	return [...]uint32{reader.Payer, reader.Payee}
 }
 
-// renderRecord adds each event of record to the batch that getBatch returns for each of its parties. It renders only the
-// events for which one of those is not nil.
-func (r *eventRenderer) renderRecord(record []byte, getBatch func(participant string) *eventBatch) error {
+// renderEvent adds to batch what account sees of the current record of source, which it leaves undecoded.
+func (r *eventRenderer) renderEvent(batch *eventBatch, source *journal.Reader, account uint32) error {
+	reader := *source
+	if reader.Kind != journal.KindLeg && reader.Kind != journal.KindObligation {
+		event, err := r.BuildEvent(&reader)
+		if event != nil {
+			batch.addEvent(event, r.Names.GetName(account))
+		}
+		return err
+	}
+	// These kinds are nearly all events. Decoding and encoding them for redactEvent would cost twice their rendering.
+	var awaitsLock bool
+	r.encodedEvent, awaitsLock = r.AppendPartyEvent(r.encodedEvent[:0], &reader, account)
+	// One allocation holds the tag, the size and the event.
+	batch.events = slices.Grow(batch.events, 1+protowire.SizeBytes(len(r.encodedEvent)))
+	batch.events = protowire.AppendBytes(protowire.AppendTag(batch.events, eventsField, protowire.BytesType), r.encodedEvent)
+	batch.timeMS, batch.awaitsLock = reader.TimeMS, batch.awaitsLock || awaitsLock
+	return reader.GetError()
+}
+
+// renderRecord adds each event of record to the batch that getBatch returns for each of listEventParties, unless that is nil.
+func (r *eventRenderer) renderRecord(record []byte, getBatch func(account uint32) *eventBatch) error {
 	var reader journal.Reader
 	for reader.Reset(record); reader.ReadRecord(); {
-		parties := [...]string{r.Names.GetName(reader.Payer), r.Names.GetName(reader.Payee)}
-		batches := [...]*eventBatch{getBatch(parties[0]), getBatch(parties[1])}
-		// An event of one member names it twice.
-		if reader.Payer == reader.Payee {
-			batches[1] = nil
-		}
-		if batches == [2]*eventBatch{} {
-			continue
-		}
-		r.encodedEvent = r.AppendEvent(r.encodedEvent[:0], &reader)
-		for side, batch := range batches {
-			if batch == nil || len(r.encodedEvent) == 0 {
-				continue
+		for _, account := range listEventParties(&reader) {
+			if batch := getBatch(account); batch != nil {
+				if err := r.renderEvent(batch, &reader, account); err != nil {
+					return err
+				}
 			}
-			event, err := r.decodeEvent(reader.Kind)
-			if err != nil {
-				return err
-			}
-			batch.addEvent(event, parties[side])
 		}
 	}
 	return reader.GetError()
+}
+
+// renderRange returns the batch of record. It stops once that exceeds maxBytes.
+func (r *eventRenderer) renderRange(record *accountRecord, maxBytes int) (*eventBatch, error) {
+	batch, remainingCount := &eventBatch{cursor: record.cursor}, record.eventCount
+	var reader journal.Reader
+	for reader.ResetAt(record.data, record.start); remainingCount > 0 && len(batch.events) <= maxBytes && reader.ReadRecord(); {
+		if reader.HasParty(record.account) && reader.HasEvent() {
+			remainingCount--
+			if err := r.renderEvent(batch, &reader, record.account); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return batch, reader.GetError()
 }

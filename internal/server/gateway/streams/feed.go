@@ -1,7 +1,6 @@
 package streams
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,7 +24,10 @@ const (
 	maxCursorStep = 1 << 15
 )
 
-var errCursorsSkipped = errors.New("the ledger has skipped cursors")
+var (
+	errCursorsSkipped = errors.New("the ledger has skipped cursors")
+	errNamesChanged   = errors.New("the ledger has given an account's number to another name")
+)
 
 // eventFeed shares one subscription to a ledger among all participants' streams, and holds it only while there is one.
 // See journal/decisions/connected-members.md.
@@ -103,10 +106,15 @@ type feedSubscription struct {
 	initialCursor uint64
 	backfill      windowBackfill
 
-	mutex     sync.Mutex
-	window    *recordWindow
-	renderer  eventRenderer
-	listeners map[string]*participantListeners
+	mutex    sync.Mutex
+	accounts accountTable
+	// lastHeader is that of the last record.
+	lastHeader journal.Header
+	window     recordWindow
+	renderer   eventRenderer
+	// listeners is indexed by name. listenersByAccount has those whose account is indexed in accounts.
+	listeners          map[string]*participantListeners
+	listenersByAccount map[uint32]*participantListeners
 	// concerned has the listeners of the record that is being distributed.
 	concerned []*participantListeners
 	// advanced, unless nil, is closed at the next change of progress.
@@ -121,7 +129,11 @@ type participantListeners struct {
 }
 
 func newSubscription(ledger *groupclient.Ledger, pacer *flushPacer) *feedSubscription {
-	s := &feedSubscription{ledger: ledger, pacer: pacer, window: &recordWindow{}, listeners: map[string]*participantListeners{}}
+	s := &feedSubscription{
+		ledger: ledger, pacer: pacer,
+		listeners: map[string]*participantListeners{}, listenersByAccount: map[uint32]*participantListeners{},
+	}
+	s.window.accounts, s.accounts.onIndexed = &s.accounts, s.linkListenersLocked
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.backfill.slot = make(chan struct{}, 1)
 	return s
@@ -156,11 +168,17 @@ func (s *feedSubscription) addRecord(cursor uint64, timeMS int64, data []byte) e
 		s.initialCursor, s.window.startCursor = cursor, cursor
 	}
 	if len(data) > 0 {
-		s.renderer.Ledger, s.renderer.Names = renderer.Ledger, renderer.Names
+		if !renderer.Names.Covers(&s.lastHeader) {
+			return errNamesChanged
+		}
+		var reader journal.Reader
+		reader.Reset(data)
+		s.renderer.Ledger, s.renderer.Names, s.accounts.names, s.lastHeader = renderer.Ledger, renderer.Names, renderer.Names, reader.Header
 		if err := s.distributeEventsLocked(cursor, data); err != nil {
 			return err
 		}
-		s.window.addRecord(journalRecord{cursor: cursor, data: bytes.Clone(data)}, &renderer.Names)
+		s.window.addRecord(journalRecord{cursor: cursor, data: data})
+		s.window.evictRecords(getWindowLimit(len(s.listeners)))
 	}
 	s.storeProgressLocked(&eventBatch{cursor: cursor, timeMS: timeMS})
 	return nil
@@ -176,11 +194,11 @@ func (s *feedSubscription) storeProgressLocked(progress *eventBatch) {
 
 func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) error {
 	s.concerned = s.concerned[:0]
-	err := s.renderer.renderRecord(record, func(participant string) *eventBatch {
-		listeners := s.listeners[participant]
-		if listeners == nil {
+	err := s.renderer.renderRecord(record, func(account uint32) *eventBatch {
+		if entry := s.accounts.getEntry(account); entry == nil || !entry.hasListeners {
 			return nil
 		}
+		listeners := s.listenersByAccount[account]
 		if listeners.batch == nil {
 			listeners.batch, s.concerned = &eventBatch{cursor: cursor}, append(s.concerned, listeners)
 		}
@@ -193,13 +211,10 @@ func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) 
 	now := time.Now()
 	deadline := now.Add(s.pacer.addBatches(len(s.concerned)))
 	for _, listeners := range s.concerned {
-		batch := listeners.batch
-		if listeners.batch = nil; len(batch.events) == 0 {
-			continue
-		}
 		for _, listener := range listeners.followers {
-			listener.enqueueBatch(batch, now, deadline)
+			listener.enqueueBatch(listeners.batch, now, deadline)
 		}
+		listeners.batch = nil
 	}
 	return nil
 }
@@ -253,7 +268,7 @@ func (s *feedSubscription) waitForTip(ctx context.Context, cursor uint64) {
 // That cursor may be ahead of the subscription, or behind initialCursor by entries that the state machine does not see.
 func (s *feedSubscription) addListener(
 	listener *ledgerFollower, tipCursor uint64, isAtTip bool,
-) (records []journalRecord, progress *eventBatch) {
+) (records []accountRecord, progress *eventBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cursor, progress := listener.cursor, s.progress.Load()
@@ -270,7 +285,22 @@ func (s *feedSubscription) addListener(
 		s.listeners[participant] = &participantListeners{}
 	}
 	s.listeners[participant].followers = append(s.listeners[participant].followers, listener)
-	return s.window.findRecords(participant, cursor), progress
+	account := s.accounts.findAccount(participant)
+	s.linkListenersLocked(account, participant)
+	return s.window.findRecords(account, cursor), progress
+}
+
+// linkListenersLocked makes the present listeners of participant those of account, which may be journal.NoAccount.
+func (s *feedSubscription) linkListenersLocked(account uint32, participant string) {
+	entry, listeners := s.accounts.getEntry(account), s.listeners[participant]
+	if entry == nil {
+		return
+	}
+	if entry.hasListeners = listeners != nil; entry.hasListeners {
+		s.listenersByAccount[account] = listeners
+	} else {
+		delete(s.listenersByAccount, account)
+	}
 }
 
 func (s *feedSubscription) removeListener(listener *ledgerFollower) {
@@ -281,6 +311,7 @@ func (s *feedSubscription) removeListener(listener *ledgerFollower) {
 	listeners.followers = slices.DeleteFunc(listeners.followers, func(other *ledgerFollower) bool { return other == listener })
 	if len(listeners.followers) == 0 {
 		delete(s.listeners, participant)
+		s.linkListenersLocked(s.accounts.findAccount(participant), participant)
 	}
 }
 

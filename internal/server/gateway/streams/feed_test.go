@@ -57,7 +57,7 @@ func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		isOverloaded := false
-		pacer := flushPacer{isOverloaded: func() bool { return isOverloaded }}
+		pacer := flushPacer{isOverloaded: func() bool { return isOverloaded }, getCPUTime: func() time.Duration { return 0 }}
 		getDelay := func(batchRate int) time.Duration {
 			pacer.addBatches(batchRate * threads.GetLimit())
 			time.Sleep(time.Second)
@@ -106,4 +106,30 @@ func TestStreamAwaitsALaggingSubscriptionOnlyWhileItAdvances(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The gateway's other work takes 75% of its threads, and its writes take 30% at maxFlushDelay.
+func TestDelayOfASaturatedGatewayStaysAsLongAsItsWritesRequire(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		isOverloaded, cpuTime, delay := true, time.Duration(0), overloadFlushDelay
+		pacer := flushPacer{isOverloaded: func() bool { return isOverloaded }, getCPUTime: func() time.Duration { return cpuTime }}
+		runLoad := func(otherUsage float64, duration time.Duration) (peakDemand float64) {
+			for range duration / batchRatePeriod {
+				demand := otherUsage + 0.3*float64(maxFlushDelay)/float64(max(delay, maxFlushDelay))
+				cpuTime += time.Duration(min(demand, 1) * float64(batchRatePeriod) * float64(threads.GetLimit()))
+				time.Sleep(batchRatePeriod)
+				delay, peakDemand = pacer.addBatches(maxDelayedBatchRate*threads.GetLimit()), max(peakDemand, demand)
+			}
+			return peakDemand
+		}
+		runLoad(1, 5*time.Second)
+		isOverloaded = false
+		if demand := runLoad(0.75, time.Minute); demand > 0.95 || delay > overloadFlushDelay/2 {
+			t.Errorf("after the overload, peak_demand=%.2f and delay=%s, expected at most 0.95 and %s", demand, delay, overloadFlushDelay/2)
+		}
+		if runLoad(0.45, 5*time.Second); delay != maxFlushDelay {
+			t.Errorf("with spare capacity, delay=%s, expected %s", delay, maxFlushDelay)
+		}
+	})
 }

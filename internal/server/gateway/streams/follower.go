@@ -232,7 +232,7 @@ func (f *ledgerFollower) deliverWindow(
 		if err := f.feed.ledger.Names.PrepareRenderer(ctx, &renderer.Renderer, record.data); err != nil {
 			return false, f.feed.ledger.ConvertError(err)
 		}
-		if isSent, err := f.deliverRecord(ctx, &renderer, record); !isSent {
+		if isSent, err := f.deliverRecord(ctx, &renderer, &record); !isSent {
 			f.leaveSubscription()
 			return false, err
 		}
@@ -245,26 +245,20 @@ func (f *ledgerFollower) deliverWindow(
 }
 
 // deliverRecord sends nothing if the participant's events in record exceed maxQueuedBytes.
-func (f *ledgerFollower) deliverRecord(ctx context.Context, renderer *eventRenderer, record journalRecord) (isSent bool, _ error) {
+func (f *ledgerFollower) deliverRecord(
+	ctx context.Context, renderer *eventRenderer, record *accountRecord,
+) (isSent bool, _ error) {
 	release, err := f.acquirePageSlot(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	batch := &eventBatch{cursor: record.cursor}
-	err = renderer.renderRecord(record.data, func(participant string) *eventBatch {
-		if participant != f.stream.participant || len(batch.events) > maxQueuedBytes {
-			return nil
-		}
-		return batch
-	})
+	batch, err := renderer.renderRange(record, maxQueuedBytes)
 	if err != nil || len(batch.events) > maxQueuedBytes {
 		// The ledger reports a malformed record.
 		return false, nil
 	}
-	if len(batch.events) > 0 {
-		err = f.deliverFeedBatches(ctx, []*eventBatch{batch}, 0)
-	}
+	err = f.deliverFeedBatches(ctx, []*eventBatch{batch}, 0)
 	return err == nil, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -29,7 +30,7 @@ func NewService(
 ) *Service {
 	return &Service{
 		groups: groups, queries: queries, cluster: cluster, getFileSettings: getFileSettings,
-		feeds: eventFeeds{metrics: newFeedMetrics(registerer), pacer: flushPacer{isOverloaded: isOverloaded}},
+		feeds: eventFeeds{metrics: newFeedMetrics(registerer), pacer: flushPacer{isOverloaded: isOverloaded, getCPUTime: threads.GetCPUTime}},
 	}
 }
 
