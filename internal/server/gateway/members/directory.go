@@ -183,8 +183,9 @@ type Match struct {
 	isRemoved bool
 	// isContended is true for one of pb.RegistryResult.contended_names.
 	isContended bool
-	// hasCapacity is true if the registry had fewer than registry.MaxMembers names after the addition.
-	hasCapacity bool
+	// hasCapacity is true if the registry had fewer than registry.MaxMembers names after the addition, and isFull if it
+	// had that many. Both are false after a look-up.
+	hasCapacity, isFull bool
 	// isSkipped is true if the registry has ignored the addition, because its call had finished.
 	isSkipped bool
 	// removalSequence is that of the answer, if isRemoved.
@@ -311,6 +312,7 @@ func (d *Directory) matchPage(
 		matches[name.Name] = Match{
 			Member: answers[index], isSkipped: registered.GetIsCallFinished(),
 			hasCapacity: registered != nil && registered.MemberCount < registry.MaxMembers,
+			isFull:      registered.GetMemberCount() >= registry.MaxMembers,
 		}
 	}
 	for _, name := range slices.Concat(registered.GetRemovedNames(), found.GetRemovedNames()) {
@@ -348,7 +350,17 @@ func (d *Directory) ExplainNonMember(reference Reference, match Match) *pb.Error
 	if match.hasCapacity {
 		return lookalike.NewWildcardLimitError(reference.Field, reference.Name)
 	}
-	return pb.NewError(apierror.Overloaded, "the network has its maximum of %d members and cannot add %s=%+q",
+	return newMemberLimitError(reference, match, d.Host.Client.GetVersion())
+}
+
+// newMemberLimitError is final from machine.VersionFinalLimits on. A ledger stores a final error as the verdict of a write,
+// and one of release 0.4.0 does not know its code.
+func newMemberLimitError(reference Reference, match Match, version uint8) *pb.Error {
+	code := apierror.Overloaded
+	if match.isFull && version >= machine.VersionFinalLimits {
+		code = pb.ErrorCode_ERROR_CODE_LIMIT_REACHED
+	}
+	return pb.NewError(code, "the network has its maximum of %d members and cannot add %s=%+q",
 		registry.MaxMembers, reference.Field, reference.Name)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/grouptest"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -53,4 +54,21 @@ func TestLookalikeKeysWaitForTheCallersSlot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFullRegistryIsAFinalErrorThatNamesTheLimit(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		isFull, expectsRetry bool
+		version              uint8
+	}{
+		{isFull: true, version: machine.VersionFinalLimits},
+		{isFull: true, version: machine.VersionFinalLimits - 1, expectsRetry: true},
+		{version: machine.VersionFinalLimits, expectsRetry: true},
+	} {
+		err := newMemberLimitError(newAddition("alice"), Match{isFull: testCase.isFull}, testCase.version)
+		if err.Retryable != testCase.expectsRetry || !strings.Contains(err.Message, "maximum of 5000000 members") {
+			t.Errorf("%+v has error={%v}", testCase, err)
+		}
+	}
 }
