@@ -48,7 +48,7 @@ type Config struct {
 	// system's authorities are used.
 	CAFile string
 	// RetryTimeout is how long after its first failure a call or a pipelined
-	// item is still retried. Zero selects DefaultRetryTimeout, and a negative
+	// item is still retried. Waiting for an overloaded gateway counts as a failure. Zero selects DefaultRetryTimeout, and a negative
 	// value disables retries.
 	RetryTimeout time.Duration
 	// CompressStreams asks for compressed streams of ledgers and shards, at under half their size.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
@@ -66,7 +66,7 @@ func isUrgent(procedure string) bool {
 		procedure == cervanev1connect.ClearingServiceClaimLegProcedure
 }
 
-// explainUnsentAttempt returns the error of a call whose next attempt callThrottle.beginCall has failed with err.
+// explainUnsentAttempt returns the error of a call whose next attempt throttledCall.beginAttempt has failed with err.
 func explainUnsentAttempt(err error, mayHaveApplied bool) error {
 	if refusal, isRefusal := errors.AsType[*pb.Error](err); isRefusal && mayHaveApplied {
 		return keepUncertainty(refusal)
@@ -80,20 +80,26 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 	return func(call connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			isIdempotent := request.Spec().IdempotencyLevel != connect.IdempotencyUnknown
-			var deadline time.Time
+			state := throttledCall{throttle: throttle}
 			var delays backoff
 			mayHaveApplied := false
 			isThrottled := retryTimeout > 0 && !isUrgent(request.Spec().Procedure)
+			if isThrottled {
+				state.number = throttle.callCount.Add(1)
+			}
 			for {
 				if isThrottled {
-					if err := throttle.beginCall(ctx, cmp.Or(deadline, time.Now().Add(retryTimeout))); err != nil {
+					if err := state.beginAttempt(ctx, retryTimeout); err != nil {
 						return nil, explainUnsentAttempt(err, mayHaveApplied)
+					}
+					if state.isBacklog {
+						request.Header().Set(contract.BacklogHeader, "true")
 					}
 				}
 				usedToken, gatewayIndex := httpClient.getToken(), httpClient.transport.currentIndex.Load()
 				response, err := call(ctx, request)
 				if isThrottled {
-					throttle.endCall(GetError(err))
+					state.endAttempt(GetError(err))
 				}
 				if err == nil {
 					if mayHaveApplied {
@@ -104,9 +110,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 				if ctx.Err() != nil {
 					return nil, ctx.Err()
 				}
-				if deadline.IsZero() {
-					deadline = time.Now().Add(retryTimeout)
-				}
+				state.startDeadline(retryTimeout)
 				apiError := classifyUnaryError(request, err)
 				httpClient.transport.leaveIfUnavailable(gatewayIndex, apiError)
 				isRetryable := apiError.Retryable || httpClient.isRenewed(apiError, usedToken)
@@ -115,7 +119,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 				}
 				mayHaveApplied = mayHaveApplied ||
 					isUncertain(apiError) && request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
-				if !isRetryable || !isIdempotent || time.Now().After(deadline) {
+				if !isRetryable || !isIdempotent || time.Now().After(state.deadline) {
 					return nil, apiError
 				}
 				if err := delays.waitForRetry(ctx); err != nil {

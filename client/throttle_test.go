@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
@@ -83,6 +84,67 @@ func TestThrottledClientLocksAtOnceAndGivesUpAtItsRetryTimeout(t *testing.T) {
 		err := GetError(<-postError)
 		if elapsed := time.Since(startTime); err.Code != pb.ErrorCode_ERROR_CODE_OVERLOADED || elapsed.Truncate(time.Second) != DefaultRetryTimeout {
 			t.Errorf("the post ended with error={%v} after %s, expected OVERLOADED after %s", err, elapsed, DefaultRetryTimeout)
+		}
+	})
+}
+
+func TestCallThatIsHeldBackGivesUpAtItsRetryTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		call, _ := newOverloadedCaller(t, time.Hour)
+		var posts sync.WaitGroup
+		for range 20 {
+			posts.Go(func() {
+				startTime := time.Now()
+				err := call(cervanev1connect.ClearingServicePostObligationProcedure)
+				if elapsed := time.Since(startTime); elapsed > DefaultRetryTimeout+time.Second {
+					t.Errorf("a post ended with error=%v after %s, expected about %s", err, elapsed, DefaultRetryTimeout)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		posts.Wait()
+	})
+}
+
+// The gateway refuses everything for 3 s, and then has capacity for the new calls but none for the backlog.
+func TestNewCallsDoNotWaitBehindTheBacklogOfAnOverload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		api, err := New(Config{Addresses: []string{"127.0.0.1:1"}})
+		require.NoError(t, err)
+		overloadEnd := time.Now().Add(3 * time.Second)
+		var backlogAttemptCount atomic.Int64
+		send := newRetryInterceptor(api.httpClient, DefaultRetryTimeout)(
+			func(_ context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+				isBacklog := request.Header().Get(contract.BacklogHeader) != ""
+				if isBacklog {
+					backlogAttemptCount.Add(1)
+				}
+				time.Sleep(10 * time.Millisecond)
+				if !isBacklog && time.Now().After(overloadEnd) {
+					return connect.NewResponse(&pb.WriteResult{}), nil
+				}
+				refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the gateway is overloaded")
+				refusal.RetryAfterMs = 1000
+				return nil, refusal
+			})
+		var posts sync.WaitGroup
+		for range 100 {
+			posts.Go(func() {
+				startTime := time.Now()
+				request := procedureRequest{connect.NewRequest(&pb.PostObligationRequest{}), "post"}
+				_, err := send(t.Context(), request)
+				if elapsed := time.Since(startTime); startTime.Sub(overloadEnd) > 2100*time.Millisecond && elapsed > 10*time.Millisecond {
+					t.Errorf("a post %s after the overload ended with error=%v after %s, expected no delay",
+						startTime.Sub(overloadEnd), err, elapsed)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		posts.Wait()
+		if count := backlogAttemptCount.Load(); count < 5 || count > 25 {
+			t.Errorf("the backlog had %d attempts, expected one after each of its pauses", count)
 		}
 	})
 }

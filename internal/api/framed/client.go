@@ -166,7 +166,9 @@ func (c *ClientConn) startCall(request *http.Request) (*clientCall, error) {
 	}
 	frameType, payload, err := TypeProbe, []byte(nil), c.Err()
 	if err == nil && request.URL.Path != contract.ProbePath {
-		frameType = TypeCall
+		if frameType = TypeCall; request.Header.Get(contract.BacklogHeader) != "" {
+			frameType = TypeBacklogCall
+		}
 		payload, err = encodeCall(request)
 	}
 	c.mutex.Lock()
@@ -186,7 +188,7 @@ func (c *ClientConn) startCall(request *http.Request) (*clientCall, error) {
 	}
 	call := &clientCall{connection: c, id: c.lastCallID, ctx: request.Context(), changed: make(chan struct{}, 1)}
 	c.calls[call.id] = call
-	if token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "); frameType == TypeCall && token != c.token {
+	if token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "); frameType != TypeProbe && token != c.token {
 		c.token = token
 		c.sendFrameLocked(TypeToken, 0, []byte(token))
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Protocol is the ALPN identifier. Any change of the frames needs a new one.
-	Protocol = "cervane-framed/1"
+	Protocol = "cervane-framed/2"
 
 	// HeaderBytes is the size of a frame without its payload.
 	HeaderBytes = 8
@@ -45,6 +45,8 @@ const (
 	TypeCancel
 	// TypeCredit reports that the client has consumed CreditBytes of a call's response.
 	TypeCredit
+	// TypeBacklogCall is a TypeCall with contract.BacklogHeader.
+	TypeBacklogCall
 )
 
 // The gateway sends these types.

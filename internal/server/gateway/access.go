@@ -25,7 +25,7 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 		if !strings.EqualFold(scheme, "Bearer") {
 			token = ""
 		}
-		ctx, endCall, err := g.waitForAdmission(request.Context(), token, path.Base(request.URL.Path))
+		ctx, endCall, err := g.waitForAdmission(request, token)
 		if err != nil {
 			// A write error means that the client is gone.
 			_ = errorWriter.Write(writer, request, contract.EncodeError(err))
@@ -65,7 +65,7 @@ func (g *Gateway) admitCall(parent context.Context, token, method string) (ctx c
 
 // scheduleCall precedes admitCall. It calls resume, which must not block, when the gateway has capacity for the call, or with
 // its refusal. It never blocks, so an overload creates no session, context or goroutine.
-func (g *Gateway) scheduleCall(token, method string, isFramed bool, resume func(refusal *pb.Error)) {
+func (g *Gateway) scheduleCall(token, method string, isFramed, isBacklog bool, resume func(refusal *pb.Error)) {
 	if quota.IsUrgentMethod(method) || g.admission.TryAdmitCall() {
 		resume(nil)
 		return
@@ -76,10 +76,15 @@ func (g *Gateway) scheduleCall(token, method string, isFramed bool, resume func(
 		resume(nil)
 		return
 	}
+	kind := admission.KindOrdinary
+	if isBacklog {
+		kind = admission.KindBacklog
+	} else if method == "StreamParticipantEvents" || method == "StreamFlatEvents" {
+		kind = admission.KindEventStream
+	}
 	g.admission.HoldCall(admission.Call{
 		Participant: caller.Claims.Subject, RunningCount: g.quotas.CountCalls(caller.Claims.Subject),
-		IsEventStream: method == "StreamParticipantEvents" || method == "StreamFlatEvents",
-		IsFramed:      isFramed,
+		Kind: kind, IsFramed: isFramed,
 		Resume: func(refusal *pb.Error) {
 			if refusal != nil {
 				g.metrics.countCall("admission", refusal)
@@ -90,11 +95,12 @@ func (g *Gateway) scheduleCall(token, method string, isFramed bool, resume func(
 }
 
 // waitForAdmission is scheduleCall and admitCall for a call over HTTP.
-func (g *Gateway) waitForAdmission(parent context.Context, token, method string) (_ context.Context, endCall func(), _ *pb.Error) {
+func (g *Gateway) waitForAdmission(request *http.Request, token string) (_ context.Context, endCall func(), _ *pb.Error) {
+	method, isBacklog := path.Base(request.URL.Path), request.Header.Get(contract.BacklogHeader) != ""
 	refusals := make(chan *pb.Error, 1)
-	g.scheduleCall(token, method, false, func(refusal *pb.Error) { refusals <- refusal })
+	g.scheduleCall(token, method, false, isBacklog, func(refusal *pb.Error) { refusals <- refusal })
 	if refusal := <-refusals; refusal != nil {
 		return nil, nil, refusal
 	}
-	return g.admitCall(parent, token, method)
+	return g.admitCall(request.Context(), token, method)
 }

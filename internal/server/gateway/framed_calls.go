@@ -34,8 +34,10 @@ func (g *Gateway) newFramedServer() *framedserver.Server {
 	// The generated constructor enumerates the methods. Its HTTP handler is not used.
 	cervanev1connect.NewClearingServiceHandler(g, connect.WithConditionalHandlerOptions(service.addMethod))
 	return &framedserver.Server{
-		ScheduleCall: func(token, method string, resume func(*pb.Error)) { g.scheduleCall(token, method, true, resume) },
-		ServeCall:    service.serveCall, CheckReadiness: g.CheckReadiness, IsStarved: g.readiness.IsStarved,
+		ScheduleCall: func(call *framedserver.Call, resume func(*pb.Error)) {
+			g.scheduleCall(call.Token, call.Method, true, call.IsBacklog, resume)
+		},
+		ServeCall: service.serveCall, CheckReadiness: g.CheckReadiness, IsStarved: g.readiness.IsStarved,
 		GetProbeInterval: g.readiness.GetProbeInterval,
 		IdleTimeout:      idleTimeout, StallTimeout: httpio.ResponseStallTimeout, ShutdownTimeout: httpio.ShutdownTimeout,
 		Logger: g.config.Logger,

@@ -33,8 +33,8 @@ type Controller struct {
 	// heldCalls has a queue for each priority, and heldCounts the number of each participant's calls in them.
 	heldCalls  [priorityCount][]heldCall
 	heldCounts map[string]int
-	// refusalBacklogEnd is the time from which the refusals so far are within their rate.
-	refusalBacklogEnd time.Time
+	// refusalsPaidAt is the time from which the refusals so far of each kind are within their rate.
+	refusalsPaidAt [callKindCount]time.Time
 	// isReleasing is true while releaseHeldCalls runs.
 	isReleasing bool
 }

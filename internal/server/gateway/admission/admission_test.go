@@ -58,7 +58,7 @@ func TestLagRefusesBusyParticipantsFirstAndEventStreamsLast(t *testing.T) {
 			storedLag.Store(int64(lag))
 			var results [3][]<-chan *pb.Error
 			for index := range callCount {
-				for kind, call := range [...]Call{{RunningCount: 99, IsEventStream: true}, {RunningCount: 1}, {IsEventStream: true}} {
+				for kind, call := range [...]Call{{RunningCount: 99, Kind: KindEventStream}, {RunningCount: 1}, {Kind: KindEventStream}} {
 					call.Participant = fmt.Sprint(kind, "/", index)
 					results[kind] = append(results[kind], startCall(controller, call))
 				}
@@ -244,7 +244,7 @@ func TestPauseGrowsWithTheRefusalsAndTheirCost(t *testing.T) {
 			controller.threadCount = 1
 			var refusal *pb.Error
 			for range testCase.refusalCount {
-				refusal = controller.newRefusal(testCase.isFramed)
+				refusal = controller.newRefusal(Call{IsFramed: testCase.isFramed})
 			}
 			if refusal.RetryAfterMs != testCase.expectedPause.Milliseconds() || controller.IsOverloaded() != testCase.expectsOverloaded {
 				t.Errorf("%+v has error={%v} and is_overloaded=%t", testCase, refusal, controller.IsOverloaded())
@@ -254,4 +254,61 @@ func TestPauseGrowsWithTheRefusalsAndTheirCost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// measureAdmission starts 3,000 calls like each of templates in every second for duration, all of different participants.
+// It returns, for each template, the share that was admitted and the longest pause that a refusal asked for.
+func measureAdmission(controller *Controller, duration time.Duration, templates ...Call) (shares []float64, pauses []time.Duration) {
+	const interval = time.Second / 3000
+	results := make([][]<-chan *pb.Error, len(templates))
+	for index := range duration / interval {
+		for kind, call := range templates {
+			call.Participant = fmt.Sprint(kind, "/", int(index))
+			results[kind] = append(results[kind], startCall(controller, call))
+		}
+		time.Sleep(interval)
+	}
+	shares, pauses = make([]float64, len(templates)), make([]time.Duration, len(templates))
+	for kind := range results {
+		admittedCount := 0
+		for _, refusals := range results[kind] {
+			if err := <-refusals; err == nil {
+				admittedCount++
+			} else {
+				pauses[kind] = max(pauses[kind], time.Duration(err.RetryAfterMs)*time.Millisecond)
+			}
+		}
+		shares[kind] = float64(admittedCount) / float64(len(results[kind]))
+	}
+	return shares, pauses
+}
+
+func TestBacklogGetsOnlySpareCapacityAndIsNoOverload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		controller.threadCount = 1
+		lag.Store(int64(referenceLag))
+		shares, pauses := measureAdmission(controller, 3*time.Second, Call{Kind: KindBacklog}, Call{RunningCount: maxPreferredCalls})
+		if shares[0] < 0.5 || pauses[0] != maxPause || shares[1] != 1 || controller.IsOverloaded() {
+			t.Errorf("the backlog and new calls have shares=%.2f and pauses=%v with is_overloaded=%t, expected refusals only of "+
+				"the backlog's surplus, and no overload", shares, pauses, controller.IsOverloaded())
+		}
+		if pause := controller.newRefusal(Call{Kind: KindEventStream}).RetryAfterMs; pause != minPause.Milliseconds() {
+			t.Errorf("the first refusal of a stream has retry_after_ms=%d, expected %s", pause, minPause)
+		}
+	})
+}
+
+// The calls that a failed gateway has not answered reach the next one together with their member's stream.
+func TestStreamHasPrecedenceBesideItsMembersResentCalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		controller.threadCount = 1
+		lag.Store(int64(maxStreamLag / 2))
+		if shares, _ := measureAdmission(controller, time.Second, Call{}, Call{Kind: KindEventStream, RunningCount: 16}); shares[1] != 1 {
+			t.Errorf("streams have admitted_share=%.2f, expected 1", shares[1])
+		}
+	})
 }

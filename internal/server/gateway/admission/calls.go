@@ -25,11 +25,12 @@ const (
 	releaseInterval = 5 * time.Millisecond
 	// maxHeldCalls, for each priority, bounds the memory of calls over HTTP to about 200 MiB.
 	maxHeldCalls = 10_000
-	// A participant with more than maxPreferredCalls held or in progress has the lowest priority.
-	maxPreferredCalls = 4
+	// A participant with maxPreferredCalls held or in progress has priorityManyCalls. An event stream has it only at
+	// maxCallsBesideStream, because it arrives after a gateway's failure together with the calls that failed there.
+	maxPreferredCalls, maxCallsBesideStream = 4, 32
 
-	// A refusal asks for a pause that grows from minPause to maxPause while there are more of them than these rates for each
-	// thread. Refusals then take about 5% of its time. One over HTTP costs half as much as a post.
+	// A refusal asks for a pause that grows from minPause to maxPause while those of its kind exceed these rates for each
+	// thread. They then take about 5% of its time. One over HTTP costs half as much as a post.
 	framedRefusalsPerSecond, httpRefusalsPerSecond = 750, 150
 	minPause, maxPause                             = time.Second, 6 * time.Second
 	// IsOverloaded is true until the pause has fallen to overloadedPause.
@@ -41,15 +42,30 @@ const (
 	priorityEventStream = iota
 	priorityFewCalls
 	priorityManyCalls
+	priorityBacklog
 	priorityCount
+)
+
+// CallKind selects a call's priority. Each kind has its own pause, so the refusals of one do not delay another.
+type CallKind int
+
+// The kinds of call.
+const (
+	KindOrdinary CallKind = iota
+	KindEventStream
+	// KindBacklog is a call that its client has marked as overtaken by a newer one; see contract.BacklogHeader. It gets only
+	// the capacity that is left, so new calls are served as soon as their own rate allows.
+	KindBacklog
+	callKindCount
 )
 
 // Call is a participant's call that TryAdmitCall has not admitted.
 type Call struct {
 	Participant string
 	// RunningCount is the number of the participant's calls in progress.
-	RunningCount            int
-	IsEventStream, IsFramed bool
+	RunningCount int
+	Kind         CallKind
+	IsFramed     bool
 	// Resume is called once, with nil if the call is admitted. It must not block.
 	Resume func(refusal *pb.Error)
 }
@@ -84,12 +100,7 @@ func (c *Controller) spendBudgetLocked(lag time.Duration) bool {
 // HoldCall queues call for up to holdDuration. It never blocks, and a held call has no goroutine or timer of its own.
 func (c *Controller) HoldCall(call Call) {
 	c.mutex.Lock()
-	priority := priorityFewCalls
-	if call.RunningCount+c.heldCounts[call.Participant] >= maxPreferredCalls {
-		priority = priorityManyCalls
-	} else if call.IsEventStream {
-		priority = priorityEventStream
-	}
+	priority := selectPriority(call.Kind, call.RunningCount+c.heldCounts[call.Participant])
 	isHeld := len(c.heldCalls[priority]) < maxHeldCalls
 	if isHeld {
 		c.heldCalls[priority] = append(c.heldCalls[priority], heldCall{Call: call, expiresAt: time.Now().Add(holdDuration)})
@@ -101,8 +112,21 @@ func (c *Controller) HoldCall(call Call) {
 	}
 	c.mutex.Unlock()
 	if !isHeld {
-		call.Resume(c.newRefusal(call.IsFramed))
+		call.Resume(c.newRefusal(call))
 	}
+}
+
+// selectPriority takes the number of the participant's other calls.
+func selectPriority(kind CallKind, otherCount int) int {
+	switch {
+	case kind == KindBacklog:
+		return priorityBacklog
+	case kind == KindEventStream && otherCount < maxCallsBesideStream:
+		return priorityEventStream
+	case otherCount < maxPreferredCalls:
+		return priorityFewCalls
+	}
+	return priorityManyCalls
 }
 
 // releaseHeldCalls returns when no call is held.
@@ -115,7 +139,7 @@ func (c *Controller) releaseHeldCalls() {
 			call.Resume(nil)
 		}
 		for _, call := range expired {
-			call.Resume(c.newRefusal(call.IsFramed))
+			call.Resume(c.newRefusal(call))
 		}
 	}
 }
@@ -145,26 +169,26 @@ func (c *Controller) takeDecidedCalls() (admitted, expired []Call, hasMore bool)
 	return admitted, expired, c.isReleasing
 }
 
-func (c *Controller) newRefusal(isFramed bool) *pb.Error {
+func (c *Controller) newRefusal(call Call) *pb.Error {
 	c.refusedCalls.Inc()
 	refusalsPerSecond := httpRefusalsPerSecond
-	if isFramed {
+	if call.IsFramed {
 		refusalsPerSecond = framedRefusalsPerSecond
 	}
 	c.mutex.Lock()
-	now := time.Now()
-	backlog := min(max(c.refusalBacklogEnd.Sub(now), 0)+time.Second/time.Duration(refusalsPerSecond*c.threadCount), maxPause)
-	c.refusalBacklogEnd = now.Add(backlog)
+	now, paidAt := time.Now(), &c.refusalsPaidAt[call.Kind]
+	debt := min(max(paidAt.Sub(now), 0)+time.Second/time.Duration(refusalsPerSecond*c.threadCount), maxPause)
+	*paidAt = now.Add(debt)
 	c.mutex.Unlock()
-	pause := max(backlog, minPause).Round(time.Millisecond)
+	pause := max(debt, minPause).Round(time.Millisecond)
 	refusal := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", pause)
 	refusal.RetryAfterMs = pause.Milliseconds()
 	return refusal
 }
 
-// IsOverloaded reports whether many calls have been refused within the last seconds.
+// IsOverloaded reports whether many ordinary calls have been refused within the last seconds.
 func (c *Controller) IsOverloaded() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Until(c.refusalBacklogEnd) > overloadedPause
+	return time.Until(c.refusalsPaidAt[KindOrdinary]) > overloadedPause
 }

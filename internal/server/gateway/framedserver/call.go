@@ -39,6 +39,8 @@ var errResponseAbandoned = errors.New("the call has ended before the client has 
 type Call struct {
 	// Method and Token are as the client has sent them.
 	Method, Token string
+	// IsBacklog stands for contract.BacklogHeader.
+	IsBacklog bool
 
 	connection *connection
 	id         uint32

@@ -122,7 +122,7 @@ func (c *connection) handleFrame(frame framed.Frame) error {
 	switch frame.Type {
 	case framed.TypeToken:
 		c.token = string(frame.Payload)
-	case framed.TypeCall, framed.TypeProbe:
+	case framed.TypeCall, framed.TypeBacklogCall, framed.TypeProbe:
 		return c.startCall(frame)
 	case framed.TypeCancel, framed.TypeCredit:
 		c.mutex.Lock()
@@ -135,14 +135,14 @@ func (c *connection) handleFrame(frame framed.Frame) error {
 			call.addCredit()
 		}
 	default:
-		return fmt.Errorf("a frame has type=%d, expected %d to %d", frame.Type, framed.TypeToken, framed.TypeCredit)
+		return fmt.Errorf("a frame has type=%d, expected %d to %d", frame.Type, framed.TypeToken, framed.TypeBacklogCall)
 	}
 	return nil
 }
 
 func (c *connection) startCall(frame framed.Frame) error {
-	call := &Call{Token: c.token, connection: c, id: frame.CallID}
-	if payload := frame.Payload; frame.Type == framed.TypeCall {
+	call := &Call{Token: c.token, IsBacklog: frame.Type == framed.TypeBacklogCall, connection: c, id: frame.CallID}
+	if payload := frame.Payload; frame.Type != framed.TypeProbe {
 		if len(payload) == 0 || len(payload) <= int(payload[0]) {
 			return fmt.Errorf("a call has payload_size=%d, expected room for the method's name", len(payload))
 		}
@@ -153,8 +153,8 @@ func (c *connection) startCall(frame framed.Frame) error {
 	if err := c.addCall(call); err != nil {
 		return err
 	}
-	if frame.Type == framed.TypeCall {
-		c.server.ScheduleCall(call.Token, call.Method, call.resumeCall)
+	if frame.Type != framed.TypeProbe {
+		c.server.ScheduleCall(call, call.resumeCall)
 	} else {
 		// A goroutine would wait behind those of the calls, and the client would take that for a frozen gateway.
 		call.runHandler(c.server.serveProbe)

@@ -17,7 +17,7 @@ import (
 // Server has the settings that all connections share.
 type Server struct {
 	// ScheduleCall calls resume once, with nil to run ServeCall, or with the call's error. Neither may block.
-	ScheduleCall func(token, method string, resume func(refusal *pb.Error))
+	ScheduleCall func(call *Call, resume func(refusal *pb.Error))
 	// ServeCall returns the error of a call, which the client gets as UNAVAILABLE unless it is a *pb.Error.
 	ServeCall func(ctx context.Context, call *Call) error
 	// CheckReadiness and IsStarved answer probes, and must not block.

@@ -71,8 +71,8 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-func scheduleCall(_, method string, resume func(*pb.Error)) {
-	if method == "RefuseLater" {
+func scheduleCall(call *framedserver.Call, resume func(*pb.Error)) {
+	if call.Method == "RefuseLater" {
 		time.AfterFunc(time.Second, func() { resume(pb.NewError(apierror.Overloaded, "no capacity")) })
 	} else {
 		resume(nil)
@@ -89,7 +89,7 @@ func (f *fixture) serveCall(ctx context.Context, call *framedserver.Call) error 
 	call.PrepareResponse(ctx, framedserver.ResponseOptions{DetectsStall: true})
 	switch call.Method {
 	case "RepeatID":
-		return call.Send(&pb.Obligation{Id: strings.Repeat(request.Id, int(request.Amount)), Debtor: call.Token})
+		return call.Send(&pb.Obligation{Id: strings.Repeat(request.Id, int(request.Amount)), Debtor: call.Token, Urgent: call.IsBacklog})
 	case "StreamForever":
 		for message := (&pb.Obligation{Id: strings.Repeat("x", 1000)}); call.Send(message) == nil; {
 			message.Amount++
@@ -304,4 +304,19 @@ func TestGatewayClosesTheConnectionOfAFaultyClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBacklogHeaderReachesTheGateway(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.token = "token"
+		f.startClient()
+		for _, value := range []string{"true", ""} {
+			request := connect.NewRequest(&pb.Obligation{})
+			request.Header().Set(contract.BacklogHeader, value)
+			response, err := f.newMethod("RepeatID").CallUnary(t.Context(), request)
+			if err != nil || response.Msg.Urgent != (value != "") || response.Msg.Debtor != f.token {
+				t.Errorf("header=%q has response=%v and error=%v, expected the header's value and the token", value, response, err)
+			}
+		}
+	})
 }
