@@ -51,6 +51,8 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 	flags.StringSliceVar(&deployment.ArchiveHosts, "archive-hosts", nil,
 		"the `names` of the log archives' own machines (default: those of --hosts)")
 	flags.StringSliceVar(&deployment.SpareHosts, "spare-hosts", nil, "the `names` of machines that replace a dead one in their site")
+	flags.StringToStringVar(&deployment.NodeHosts, "node-hosts", nil,
+		"the machines of single nodes, as `NODE=HOST,...`, such as those of a busy ledger (default: spread evenly)")
 	flags.StringSliceVar(&deployment.PreferredSites, "preferred-sites", nil,
 		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,

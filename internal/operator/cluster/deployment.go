@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
@@ -28,6 +29,8 @@ type Deployment struct {
 	ArchiveHosts []string
 	// SpareHosts get no nodes.
 	SpareHosts []string
+	// NodeHosts maps the names of nodes to hosts of Hosts or ArchiveHosts. The other nodes are placed automatically.
+	NodeHosts map[string]string
 	// PreferredSites, if nil, are the sites of Hosts in their order.
 	PreferredSites []string
 	// BasePort is the first of the consecutive ports that each host uses.
@@ -82,7 +85,11 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 			node.APINames = d.APINames
 		}
 	}
-	err := placement.PlaceNodes(cluster, int(d.BasePort)+machines.PortCount, func(id config.NodeID, machine config.Machine) bool {
+	basePort := int(d.BasePort) + machines.PortCount
+	if err := d.placeNamedNodes(cluster, slices.Concat(nodeMachines, archiveMachines), basePort); err != nil {
+		return err
+	}
+	err := placement.PlaceNodes(cluster, basePort, func(id config.NodeID, machine config.Machine) bool {
 		if id.Role == config.RoleArchive && len(archiveMachines) > 0 {
 			return machine == archiveMachines[int(id.Member-1)%len(archiveMachines)]
 		}
@@ -96,6 +103,29 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 		return err
 	}
 	return placement.CheckMajorities(cluster)
+}
+
+// placeNamedNodes assigns addresses to the nodes of d.NodeHosts, whose hosts must be among available.
+func (d Deployment) placeNamedNodes(cluster *config.Cluster, available []config.Machine, basePort int) error {
+	for _, name := range slices.Sorted(maps.Keys(d.NodeHosts)) {
+		index := slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.ID.String() == name })
+		if index < 0 {
+			return fmt.Errorf("node-hosts names %q, expected a node of this cluster, such as %s", name, cluster.Nodes[0].ID)
+		}
+		node := &cluster.Nodes[index]
+		host, err := config.NormalizeHost(d.NodeHosts[name])
+		if err != nil {
+			return fmt.Errorf("node-hosts %s: %w", name, err)
+		}
+		isNamed := func(machine config.Machine) bool { return machine.Host == host && slices.Contains(available, machine) }
+		if _, err := placement.ChooseHost(cluster, node.ID, isNamed); err != nil {
+			return fmt.Errorf("node-hosts %s=%s: expected one of the hosts or archive hosts, without another replica of that group", name, host)
+		}
+		if err := placement.AssignAddresses(cluster, node, host, basePort); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // describeMachines sets cluster.Machines and cluster.PreferredSites. An archive's machine may also be one of machines.

@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/machines/daemon"
@@ -233,4 +235,28 @@ func replaceLostHost(t *testing.T, restartSurvivors bool) {
 	killSecondHost()
 	running.waitForProgress()
 	running.requireLedgersAgree(api)
+}
+
+func TestInitializePlacesNamedNodesAndRefusesInvalidHosts(t *testing.T) {
+	t.Parallel()
+	deployment := createDeployment("a", "b", "c", "d")
+	deployment.NodeHosts = map[string]string{"ledger-1-3": "A", "finder-1": "d", "finder-2": "d"}
+	created, err := cluster.Initialize(filepath.Join(t.TempDir(), "cluster"), deployment, nil)
+	require.NoError(t, err)
+	for _, node := range created.Nodes {
+		if expected, isNamed := deployment.NodeHosts[node.ID.String()]; isNamed && !strings.EqualFold(node.GetHost(), expected) {
+			t.Errorf("%s is on host %s, expected %s", node.ID, node.GetHost(), expected)
+		}
+	}
+	for expected, nodeHosts := range map[string]map[string]string{
+		`names "ledger-15-1"`: {"ledger-15-1": "a"},
+		"finder-1=e":          {"finder-1": "e"},
+		"ledger-1-2=a":        {"ledger-1-1": "a", "ledger-1-2": "a"},
+	} {
+		deployment.NodeHosts = nodeHosts
+		_, err := cluster.Initialize(filepath.Join(t.TempDir(), "cluster"), deployment, nil)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("NodeHosts=%v: error %v, expected one with %q", nodeHosts, err, expected)
+		}
+	}
 }
