@@ -86,6 +86,8 @@ type recorder struct {
 	// secondLatency covers the last entry of series.
 	secondLatency                      *distribution
 	refusalLatency, lateness, eventLag *distribution
+	// postingLatency has the sampled postings.
+	postingLatency *distribution
 }
 
 func newRecorder(format dayfile.Format, length time.Duration) *recorder {
@@ -100,7 +102,7 @@ func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
 		refusalLatency: newDistribution(), lateness: newDistribution(),
 		findingLatency: newDistribution(), settlingLatency: newDistribution(),
-		eventLag: newDistribution(), fundedLatency: newDistribution(),
+		eventLag: newDistribution(), fundedLatency: newDistribution(), postingLatency: newDistribution(),
 	}
 }
 
@@ -240,6 +242,7 @@ func (r *recorder) recordLateness(scheduledMS int64) {
 // recordPostingResult notes that a posting that was due at scheduledMS has its result now.
 func (r *recorder) recordPostingResult(ledger uint32, scheduledMS int64) {
 	r.updateSecond(func(second *Second, nowMS int64) {
+		r.postingLatency.addDuration(nowMS - scheduledMS)
 		if nowMS-scheduledMS > second.PostingLatencyMS {
 			second.PostingLatencyMS, second.SlowestLedger = nowMS-scheduledMS, ledger
 		}

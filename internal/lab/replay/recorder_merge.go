@@ -26,7 +26,7 @@ func (r *recorder) listCounts() []map[string]int64 {
 
 func (r *recorder) listDistributions() []*distribution {
 	return []*distribution{
-		r.latency, r.steadyLatency, r.findingLatency, r.settlingLatency, r.refusalLatency, r.lateness, r.eventLag,
+		r.latency, r.steadyLatency, r.findingLatency, r.settlingLatency, r.refusalLatency, r.lateness, r.eventLag, r.postingLatency,
 	}
 }
 

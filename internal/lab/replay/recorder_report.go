@@ -23,7 +23,7 @@ func (r *recorder) createReport() *Report {
 		ObligationsPosted: total.ObligationsPosted, ObligationsDischarged: total.ObligationsDischarged,
 		Outcomes: maps.Clone(r.outcomes), Refusals: maps.Clone(r.refusals), Rejections: maps.Clone(r.rejections),
 		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(),
-		SendLateness:   r.lateness.summarizeLatency(),
+		SendLateness: r.lateness.summarizeLatency(), PostingLatency: r.postingLatency.summarizeLatency(),
 		FindingLatency: r.findingLatency.summarizeLatency(), SettlingLatency: r.settlingLatency.summarizeLatency(),
 		EventLag: r.eventLag.summarizeLatency(), StartedAtMS: r.startTime.UnixMilli(), Series: slices.Clone(r.series),
 	}

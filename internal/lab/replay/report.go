@@ -40,6 +40,8 @@ type Report struct {
 	FundedLatency *Latency `json:"funded_latency_ms,omitempty"`
 	// SendLateness is how far the runner itself fell behind the rows' at_ms.
 	SendLateness Latency `json:"send_lateness_ms"`
+	// PostingLatency runs from a posting's at_ms to its result. Each ledger has the same number of samples.
+	PostingLatency Latency `json:"posting_latency_ms"`
 	// EventLag runs from the time of a ledger's batch, before its commit delay, to the end of its audit.
 	EventLag Latency `json:"event_lag_ms"`
 	// IsAuditDeferred is true if the audit ran after the traffic, and so is in neither EventLag nor the use of cores.

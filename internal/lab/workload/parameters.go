@@ -100,7 +100,7 @@ const (
 	minParticipantCount = 4 * swap.MaxHops
 	maxParticipantCount = 5_000_000
 	maxLedgerCount      = 64
-	maxRate             = 1_000_000
+	maxRate             = 2_000_000
 	maxSpread           = 10 * time.Minute
 	maxBacklogCount     = 100_000_000
 	maxAmount           = 1_000_000_000_000
