@@ -215,7 +215,7 @@ func (a *Auditor) ObserveWrite(ledger uint32, write *pb.Write) {
 
 func (a *Auditor) observeAcknowledgement(ledger uint32, acknowledged write) {
 	if state := a.findLedger(ledger); state != nil {
-		state.writes.observeAcknowledgement(acknowledged)
+		state.writes.queueAcknowledgement(acknowledged)
 	}
 }
 

@@ -190,7 +190,9 @@ func TestAuditorForgetsConcludedState(t *testing.T) {
 	history.feedConcurrently(auditor)
 	retainedCount := 0
 	for _, ledger := range auditor.listLedgers() {
+		auditor.ObserveBatch(&pb.LedgerEventBatch{Ledger: ledger.ledger})
 		retainedCount += ledger.obligations.getCount() + ledger.openLegs.count +
+			len(ledger.writes.queued) + len(ledger.writes.dequeued) +
 			ledger.writes.unacknowledged.count + ledger.writes.unapplied.count
 	}
 	for index := range auditor.cycles.shards {

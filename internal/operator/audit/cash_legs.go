@@ -165,8 +165,6 @@ func (l *ledgerAudit) findSliceDefect(event *legEvent, state trade) string {
 
 // observeOpening reports whether the trade with key was opened before.
 func (m *writeMatcher) observeOpening(key fingerprint, timeMS int64) (isRepeat bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	_, isRepeat = m.applied.getValue(key)
 	m.applied.putValue(key, struct{}{}, timeMS)
 	return isRepeat

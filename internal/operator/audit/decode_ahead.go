@@ -18,6 +18,36 @@ const (
 type decodedChunk struct {
 	events []decodedEvent
 	keys   chunkKeys
+	// prefetchSum keeps the compiler from removing the loads of prefetchEvents.
+	prefetchSum int64
+}
+
+// prefetchEvents loads what another core has decoded. The misses overlap here, and would be serial in the checks.
+func (c *decodedChunk) prefetchEvents() {
+	var sum int64
+	for index := range c.events {
+		event := &c.events[index]
+		switch leg := &event.leg; event.field {
+		case fieldLeg:
+			sum += leg.PayerBalance + leg.Credited + leg.terms.Amount + leg.terms.LeaseUntilMs + int64(leg.leg.Ledger) +
+				int64(leg.status.State) + int64(leg.key) + int64(leg.digest)
+			for _, ledger := range leg.terms.Ledgers {
+				sum += int64(ledger)
+			}
+			for _, key := range leg.obligationKeys {
+				sum += int64(key)
+			}
+			for _, allocation := range leg.leg.Allocations {
+				sum += allocation.Amount
+			}
+			for _, progress := range leg.Obligations {
+				sum += progress.Amount
+			}
+		case fieldObligation:
+			sum += int64(event.obligationEvent.Action) + int64(event.obligation.Ledger) + event.obligation.Amount + event.obligation.DueAtMs
+		}
+	}
+	c.prefetchSum = sum
 }
 
 func (c *decodedChunk) decodeEvents(encodedEvents [][]byte) {
@@ -76,6 +106,7 @@ func (d *batchDecoder) visitChunks(events [][]byte, visit func(*decodedChunk)) {
 		group := &d.groups[groupIndex%groupCount]
 		group.decoding.Wait()
 		for index := range group.chunkCount {
+			group.chunks[index].prefetchEvents()
 			visit(&group.chunks[index])
 		}
 		group.startDecoding(events, groupIndex+groupCount)

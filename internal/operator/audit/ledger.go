@@ -82,6 +82,7 @@ func (l *ledgerAudit) addViolation(failed check, format string, arguments ...any
 }
 
 func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) {
+	defer l.writes.matchAcknowledgements(false)
 	if len(events) == 0 {
 		l.timeMS = max(l.timeMS, batch.TimeMs)
 		return

@@ -50,18 +50,27 @@ func (w write) String() string {
 // which a write that is applied twice is noticed.
 const recentWriteCapacity = 100_000
 
-// writeMatcher pairs one ledger's acknowledgements with its events, which
-// arrive in either order, and forgets each pair.
+// writeMatcher pairs one ledger's acknowledgements with its events, which arrive in either order, and forgets each
+// pair. Every method but queueAcknowledgement needs the ledger's lock.
 type writeMatcher struct {
 	// expectsAcknowledgements is false if events need not be kept for matching.
 	expectsAcknowledgements bool
 
-	// mutex is not the ledger's, so that an acknowledgement does not wait for a whole batch.
-	mutex          sync.Mutex
+	// queueMutex is not the ledger's, so that an acknowledgement and a batch do not wait for each other.
+	queueMutex sync.Mutex
+	queued     []acknowledgement
+	// dequeued precedes queued, and is not matched yet.
+	dequeued []acknowledgement
+
 	unacknowledged table[int32]
 	unapplied      largeTable[unappliedWrite]
 	// applied holds recent writes other than amendments, which may repeat.
 	applied recentMap[struct{}] `checkpoint:"-"`
+}
+
+type acknowledgement struct {
+	key   fingerprint
+	write write
 }
 
 type unappliedWrite struct {
@@ -70,17 +79,45 @@ type unappliedWrite struct {
 }
 
 func (m *writeMatcher) prefetchKeys(keys []fingerprint) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	m.applied.prefetchKeys(keys)
 	m.unapplied.prefetchKeys(keys)
 	m.unacknowledged.prefetchKeys(keys)
 }
 
-func (m *writeMatcher) observeAcknowledgement(acknowledged write) {
+func (m *writeMatcher) queueAcknowledgement(acknowledged write) {
 	key := acknowledged.getFingerprint()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.queueMutex.Lock()
+	defer m.queueMutex.Unlock()
+	m.queued = append(m.queued, acknowledgement{key, acknowledged})
+}
+
+// matchAcknowledgements matches queued acknowledgements while an event lacks its own, or all of them if isFinal. Those
+// that are ahead of the events thus stay in the queue, which costs less than a table that fits in no cache.
+func (m *writeMatcher) matchAcknowledgements(isFinal bool) {
+	keys := make([]fingerprint, 0, chunkSize)
+	for isFinal || m.unacknowledged.count > 0 {
+		if len(m.dequeued) == 0 {
+			m.queueMutex.Lock()
+			m.dequeued, m.queued = m.queued, nil
+			m.queueMutex.Unlock()
+		}
+		chunk := m.dequeued[:min(chunkSize, len(m.dequeued))]
+		if len(chunk) == 0 {
+			return
+		}
+		m.dequeued, keys = m.dequeued[len(chunk):], keys[:0]
+		for index := range chunk {
+			keys = append(keys, chunk[index].key)
+		}
+		m.unacknowledged.prefetchKeys(keys)
+		for index := range chunk {
+			m.matchAcknowledgement(chunk[index].key, chunk[index].write)
+		}
+		clear(chunk)
+	}
+}
+
+func (m *writeMatcher) matchAcknowledgement(key fingerprint, acknowledged write) {
 	if count := m.unacknowledged.findValue(key); count != nil {
 		*count--
 		if *count == 0 {
@@ -101,8 +138,6 @@ func (m *writeMatcher) observeAcknowledgement(acknowledged write) {
 // observeEvent reports whether the same write was applied before.
 func (m *writeMatcher) observeEvent(applied write, timeMS int64) (isRepeat bool) {
 	key := applied.getFingerprint()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if applied.kind != writeAmendment {
 		_, isRepeat = m.applied.getValue(key)
 		if isRepeat {
@@ -124,6 +159,7 @@ func (m *writeMatcher) observeEvent(applied write, timeMS int64) (isRepeat bool)
 
 // listUnapplied returns the acknowledged writes without an event, in a stable order.
 func (m *writeMatcher) listUnapplied() (writes []write) {
+	m.matchAcknowledgements(true)
 	for _, waiting := range m.unapplied.iterateEntries() {
 		writes = append(writes, waiting.write)
 	}
