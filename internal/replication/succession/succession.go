@@ -1,4 +1,4 @@
-// Package succession decides when a leader or the active finder passes its role to a node in a preferred site or on a
+// Package succession decides when a leader or the active finder passes its role to a node on a preferred or
 // faster machine. It performs no I/O. It affects only who has the role, so nodes may disagree on any of it.
 // See journal/decisions/leader-preference.md.
 package succession
@@ -29,8 +29,8 @@ const (
 type Preference struct {
 	// IsEnabled is false if the node's peers all share its machine, so that no transfer could help.
 	IsEnabled bool
-	// SiteRank is lower for a preferred site.
-	SiteRank int
+	// Rank is lower for a preferred site and, within it, for the machine that should have the role.
+	Rank int
 }
 
 // Reason is that of a transfer of the role.
@@ -38,9 +38,9 @@ type Reason string
 
 // ReasonNone stands for no transfer, or for a fault.
 const (
-	ReasonNone          Reason = ""
-	ReasonPreferredSite Reason = "preferred site"
-	ReasonSlowMachine   Reason = "slow machine"
+	ReasonNone             Reason = ""
+	ReasonPreferredMachine Reason = "preferred machine"
+	ReasonSlowMachine      Reason = "slow machine"
 )
 
 func isSlower(candidacy, other *pb.Candidacy) bool {
@@ -50,7 +50,7 @@ func isSlower(candidacy, other *pb.Candidacy) bool {
 // Compare orders candidacies from the best successor. Either may be nil.
 func Compare(left, right *pb.Candidacy) int {
 	return cmp.Or(compareFlags(left.GetIsEligible(), right.GetIsEligible()), compareFlags(isSlower(right, left), isSlower(left, right)),
-		cmp.Compare(left.GetSiteRank(), right.GetSiteRank()))
+		cmp.Compare(left.GetRank(), right.GetRank()))
 }
 
 // compareFlags orders true before false.
@@ -83,7 +83,7 @@ func (c *Candidate) countRound(own *pb.Candidacy) bool {
 	}
 	c.preferredRoundCount++
 	// A node at a cut link reaches fewer peers.
-	if !other.GetIsEligible() || !c.IsCurrent || other.GetSiteRank() >= own.GetSiteRank() || isSlower(other, own) ||
+	if !other.GetIsEligible() || !c.IsCurrent || other.GetRank() >= own.GetRank() || isSlower(other, own) ||
 		other.GetReachedCount() < own.GetReachedCount() {
 		c.preferredRoundCount = 0
 	}
@@ -112,7 +112,7 @@ func CountRound(own *pb.Candidacy, candidates []*Candidate) (successorIndex int,
 	case best.fasterRoundCount >= decisiveRoundCount:
 		return successorIndex, ReasonSlowMachine
 	default:
-		return successorIndex, ReasonPreferredSite
+		return successorIndex, ReasonPreferredMachine
 	}
 }
 
@@ -130,7 +130,7 @@ func (h *HoldDown) ObserveLoss(now time.Duration, reason Reason) {
 	if now-h.gainedAt >= maxHoldDown {
 		h.length = 0
 	}
-	if reason == ReasonPreferredSite {
+	if reason == ReasonPreferredMachine {
 		return
 	}
 	h.length = min(max(2*h.length, MinHoldDown), maxHoldDown)

@@ -17,7 +17,10 @@ func (e *Environment) getPreference() succession.Preference {
 		return node.ID.Role == e.ID.Role && node.ID.Group == e.ID.Group && node.ID != e.ID &&
 			(cluster.HasSimulatedSites || node.GetHost() != e.node.GetHost())
 	})
-	return succession.Preference{IsEnabled: hasRemotePeer, SiteRank: cluster.GetSiteRank(cluster.GetSite(e.ID))}
+	if !hasRemotePeer {
+		return succession.Preference{}
+	}
+	return succession.Preference{IsEnabled: true, Rank: placement.RankCandidate(cluster, e.ID)}
 }
 
 func (e *Environment) registerSiteMetrics() {
@@ -25,7 +28,10 @@ func (e *Environment) registerSiteMetrics() {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cervane_node_site_rank",
 			Help: "The index of the node's site among the preferred sites, from 0.",
-		}, func() float64 { return float64(e.getPreference().SiteRank) }),
+		}, func() float64 {
+			cluster := e.network.GetCluster()
+			return float64(cluster.GetSiteRank(cluster.GetSite(e.ID)))
+		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cervane_critical_sites",
 			Help: "Sites whose loss would stop a group, the finders or the gateways, by the node's cluster file.",

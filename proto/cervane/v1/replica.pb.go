@@ -2235,8 +2235,8 @@ type Candidacy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica is up to date, and has not lost the leadership to a fault lately.
 	IsEligible bool `protobuf:"varint,1,opt,name=is_eligible,json=isEligible,proto3" json:"is_eligible,omitempty"`
-	// Lower for a preferred site.
-	SiteRank uint32 `protobuf:"varint,2,opt,name=site_rank,json=siteRank,proto3" json:"site_rank,omitempty"`
+	// Lower for a preferred site and, within it, for the machine that should have the role.
+	Rank uint32 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
 	// What the replica's CPU, links and disk would have added to a commit in the last second.
 	DelayNs int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	// The peers that have answered it in that second. For a finder, the ledgers that it hears.
@@ -2282,9 +2282,9 @@ func (x *Candidacy) GetIsEligible() bool {
 	return false
 }
 
-func (x *Candidacy) GetSiteRank() uint32 {
+func (x *Candidacy) GetRank() uint32 {
 	if x != nil {
-		return x.SiteRank
+		return x.Rank
 	}
 	return 0
 }
@@ -3144,11 +3144,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacyB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\x89\x01\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\x80\x01\n" +
 	"\tCandidacy\x12\x1f\n" +
 	"\vis_eligible\x18\x01 \x01(\bR\n" +
-	"isEligible\x12\x1b\n" +
-	"\tsite_rank\x18\x02 \x01(\rR\bsiteRank\x12\x19\n" +
+	"isEligible\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12#\n" +
 	"\rreached_count\x18\x04 \x01(\rR\freachedCount\"z\n" +
 	"\vRecordedLog\x12\x12\n" +

@@ -4467,9 +4467,9 @@ func (m *Candidacy) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsEligible = bool(v != 0)
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SiteRank", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
 			}
-			m.SiteRank = 0
+			m.Rank = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4479,7 +4479,7 @@ func (m *Candidacy) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SiteRank |= uint32(b&0x7F) << shift
+				m.Rank |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1870,8 +1870,8 @@ func (m *Candidacy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.SiteRank != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteRank))
+	if m.Rank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -3146,8 +3146,8 @@ func (m *Candidacy) SizeVT() (n int) {
 	if m.IsEligible {
 		n += 2
 	}
-	if m.SiteRank != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteRank))
+	if m.Rank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rank))
 	}
 	if m.DelayNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayNs))
@@ -7828,9 +7828,9 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 			m.IsEligible = bool(v != 0)
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SiteRank", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
 			}
-			m.SiteRank = 0
+			m.Rank = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7840,7 +7840,7 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SiteRank |= uint32(b&0x7F) << shift
+				m.Rank |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,7 +34,7 @@ func (c *Core) describeCandidacy() *pb.Candidacy {
 	return &pb.Candidacy{
 		IsEligible: !c.IsFenced() && !c.leadership.isResigning && !c.preference.holdDown.IsRunning(c.now.Monotonic) &&
 			c.getCampaignDelay() < succession.SlowMargin && c.CheckProgress(c.now) == nil,
-		SiteRank: uint32(c.preference.SiteRank), DelayNs: int64(c.delayMeter.delay), ReachedCount: uint32(c.delayMeter.reachedCount),
+		Rank: uint32(c.preference.Rank), DelayNs: int64(c.delayMeter.delay), ReachedCount: uint32(c.delayMeter.reachedCount),
 	}
 }
 
@@ -95,11 +95,11 @@ func (c *Core) getCampaignStagger() (stagger time.Duration) {
 
 // campaignsEarlier reports whether other precedes this member.
 func (c *Core) campaignsEarlier(other *peer) bool {
-	siteOrder := 0
+	rankOrder := 0
 	if candidacy := other.candidate.Candidacy; candidacy != nil {
-		siteOrder = cmp.Compare(int(candidacy.GetSiteRank()), c.preference.SiteRank)
+		rankOrder = cmp.Compare(int(candidacy.GetRank()), c.preference.Rank)
 	}
-	return cmp.Or(siteOrder, cmp.Compare(c.getCampaignRank(other.id), c.getCampaignRank(c.config.MemberID))) < 0
+	return cmp.Or(rankOrder, cmp.Compare(c.getCampaignRank(other.id), c.getCampaignRank(c.config.MemberID))) < 0
 }
 
 func (c *Core) getPreVoteDuration(other *peer) time.Duration {

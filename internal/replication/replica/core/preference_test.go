@@ -50,7 +50,7 @@ func startSiteGroup(t *testing.T, memberCount int) *siteGroup {
 			site, otherSites = otherSites[0], otherSites[1:]
 		}
 		g.sites = append(g.sites, site)
-		m.core.config.GetPreference = func() succession.Preference { return succession.Preference{IsEnabled: true, SiteRank: g.sites[index]} }
+		m.core.config.GetPreference = func() succession.Preference { return succession.Preference{IsEnabled: true, Rank: g.sites[index]} }
 	}
 	g.observe = g.delayMessage
 	// The members forget the round trips that they have measured without delays, also those of answers in flight.

@@ -89,7 +89,7 @@ func (r *Role) followPreference(ctx context.Context) error {
 		wasActive, reason = isActive, succession.ReasonNone
 		view := r.view.Load()
 		own := &pb.Candidacy{
-			IsEligible: view.isStarted.Load() && !holdDown.IsRunning(now), SiteRank: uint32(preference.SiteRank),
+			IsEligible: view.isStarted.Load() && !holdDown.IsRunning(now), Rank: uint32(preference.Rank),
 			DelayNs: int64(delay), ReachedCount: uint32(view.heardLedgerCount.Load()),
 		}
 		r.candidacy.Store(own)
