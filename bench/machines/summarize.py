@@ -11,8 +11,7 @@ BUSY_FIELDS = ("user", "nice", "system", "irq", "softirq")
 ALL_FIELDS = (*BUSY_FIELDS, "idle", "iowait", "steal")
 STAGE_PREFIX = 'stage_busy_seconds_total{stage="'
 # A machine has finished a phase when these counters of its nodes have reached their final values.
-PHASE_METRICS = {
-    "accounts": ("ledger_accounts",),
+PHASE_METRICS: dict[str, tuple[str, ...]] = {
     "postings": ("ledger_posted_obligations_total", "gateway_writes_total"),
     "cycles": ("ledger_claimed_legs_total", "coordinator_finished_cycles_total", "finder_settled_cycles_total"),
 }

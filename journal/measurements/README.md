@@ -33,3 +33,4 @@
 - [Streams and retries at several hundred thousand postings a second](stream-scaling.md)
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
 - [Generating and timing traffic with unequal amounts](unequal-workloads.md)
+- [Where the time goes](where-the-time-goes.md)

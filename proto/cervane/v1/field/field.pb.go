@@ -280,6 +280,8 @@ const (
 	CoordinatorSnapshotLedgerBusinessDates    = 70
 	CoordinatorSnapshotOpenDayStartMS         = 61
 	CoordinatorSnapshotAdmissionHeldUntilMS   = 62
+	CoordinatorSnapshotCloseProposal          = 90
+	CoordinatorSnapshotScheduleSetAtMS        = 91
 )
 
 // The fields of Cycle.
