@@ -27,14 +27,9 @@ The first test found that the live path sent an event of one member twice, becau
 ## Delivery
 
 A webhook gets one event at a time, which keeps the order and lets `webhook-id` be the event's ID. Its rate is one event for each round trip; Kafka takes a whole batch.
+A webhook's `Retry-After` only lengthens the relay's own delay, to at most 15 minutes, so that one wrong header cannot stop it until its events expire.
 A redirect is a failure, because Go would follow a 302 with a GET, whose 200 would drop the event.
 
 With `--from-now`, the file records that choice before any event arrives, and each ledger's first cursor at once. Otherwise a crash would start that ledger at a later tip.
 
-Neither conda-forge nor Debian has a Kafka broker, so the test uses `kfake`.
-
-## Retry-After, and a real broker
-
-A webhook's `Retry-After` only lengthens the relay's own delay, to at most 15 minutes, so that one wrong header cannot stop it until its events expire.
-
-Debian and conda-forge have clients of Kafka, but neither its broker nor Redpanda, so the producer is still tested only against `kfake`.
+Neither conda-forge nor Debian has a Kafka or Redpanda broker, only clients, so the test uses `kfake`.
