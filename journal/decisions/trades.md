@@ -58,6 +58,9 @@ failure and a lost note. If the retired ledger itself loses its retirement, the 
 
 Automatic moves do not fund trades.
 
+A full table of trades, pending withdrawals or approvals answers `OVERLOADED`, unlike that of debts. A final error would use up the ID, which a counterparty or a bank has chosen,
+and these writes have no `next_attempt`.
+
 ## Measurements
 
 `chaos --seed 11 --rate 100 --trades 1000 --duration 100s --set ledger_count=4` posted 100,000 trades, with cancellations, moves and four closes. 94,495 settled and 5,505 were cancelled,
