@@ -12,6 +12,7 @@ readonly output_directory=${CERVANE_DIST_DIRECTORY:-dist}
 
 # The manual, the API's schema and everything that they link to.
 readonly documentation=(./*.md docs deploy journal proto/cervane/v1/*.proto client examples sdk spec
+  evm/contracts/{install-tools.sh,package.json,package-lock.json,Vault.sol}
   internal/README.md internal/lab/{sim,replay,cases/scenario}/README.md internal/replication/storage/README.md bench/postgres/README.md bench/reservation test/blackbox/README.md test/compatibility)
 
 # check_links DIRECTORY fails if a Markdown file in DIRECTORY has a relative link to a missing path.
@@ -26,6 +27,12 @@ check_links() {
   return $status
 }
 
+# build_command OS/ARCH MODULE_DIRECTORY NAME OUTPUT_DIRECTORY takes an absolute OUTPUT_DIRECTORY.
+build_command() {
+  CGO_ENABLED=0 GOOS=${1%/*} GOARCH=${1#*/} go build -C "$2" -trimpath \
+    -ldflags "-s -w -X github.com/cervane/cervane/internal/base/version.release=$version" -o "$4/$3" "./cmd/$3"
+}
+
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$output_directory" "$staging_directory/completions"
@@ -36,9 +43,11 @@ done
 archives=()
 for platform in "${platforms[@]}"; do
   name=cervane-$version-${platform/\//-}
-  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-    -ldflags "-s -w -X github.com/cervane/cervane/internal/base/version.release=$version" \
-    -o "$staging_directory/$name/cervane" ./cmd/cervane
+  build_command "$platform" . cervane "$staging_directory/$name"
+  build_command "$platform" evm cervane-evm "$staging_directory/$name"
+  # cervane-evm links go-ethereum, whose licence must accompany it.
+  mkdir -p "$staging_directory/$name/licenses/go-ethereum"
+  install -m 644 "$(go list -C evm -m -f '{{.Dir}}' github.com/ethereum/go-ethereum)"/COPYING{,.LESSER} "$staging_directory/$name/licenses/go-ethereum"
   cp -R "$staging_directory/completions" "$staging_directory/$name"
   tar -cf - "${documentation[@]}" | tar -C "$staging_directory/$name" -xf -
   check_links "$staging_directory/$name"

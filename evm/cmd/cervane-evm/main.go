@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/base/version"
 )
 
 func newRootCommand() *cobra.Command {
@@ -20,7 +22,7 @@ func newRootCommand() *cobra.Command {
 The vault is custodial, and has had no security review.
 
 The commands reach the cluster through $CERVANE_ADDRESS, $CERVANE_CA_FILE and $CERVANE_TOKEN, and the chain through $CERVANE_RPC_URL.`,
-		SilenceUsage: true, SilenceErrors: true,
+		Version: version.Get(), SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(newCreateKeyCommand(), newDeployCommand(), newBindCommand(), newDepositCommand(), newAttestCommand(),
 		newReplaceAttestorCommand(), newAuditCommand(), newDemoCommand())
