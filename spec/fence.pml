@@ -65,6 +65,10 @@
 #ifndef HAS_REPLACEMENT
 #define HAS_REPLACEMENT 0
 #endif
+/* With RETURNS_PREDECESSOR, the predecessor's disk can take the successor's place. */
+#ifndef RETURNS_PREDECESSOR
+#define RETURNS_PREDECESSOR 0
+#endif
 /* With LOSES_ANY_DISKS, several members can have lost data at one time. A commit then counts while some log holds it. */
 #ifndef LOSES_ANY_DISKS
 #define LOSES_ANY_DISKS 0
@@ -92,9 +96,11 @@
 #define VOTE_OF_BLOCKED 7
 #define TRUST_ONE_DISK 8
 #define TRUST_ARCHIVE_COPY 9
+#define IGNORE_PREDECESSOR_BOUND 10
 #define TRUST_UNCONFIRMED_RECORD 11
 #define RECORD_OMITS_COMMIT 12
 #define RECORD_OMITS_TERM 13
+#define WITHDRAW_ACTIVE_SUCCESSOR 14
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -162,6 +168,8 @@ typedef Member {
   bool is_best_log_old;
   bool has_unverified_answer;
   bool has_successor_answer;
+  /* predecessor_bound is the required log of a successor that has completed its own survey. */
+  byte predecessor_bound;
   /* skipped_with_fenced_count is the number of fenced members when the survey skipped one. */
   byte skipped_with_fenced_count
 }
@@ -175,6 +183,7 @@ byte damaged;
 /* connected has a bit for each member of a majority whose members hear each other and do not restart. */
 byte connected;
 bool has_checked_liveness, has_replaced;
+byte predecessor_last, predecessor_term;
 hidden byte member_id, count, best, skipped, eligible;
 hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 
@@ -222,7 +231,7 @@ inline clear_answers(id) {
   members[id].answered = 0; members[id].highest_term = 0; members[id].confirmers = 0;
   members[id].best_log = 0; members[id].unconfirmed_log = 0;
   members[id].has_unfenced_answer = false; members[id].is_best_log_old = false;
-  members[id].has_unverified_answer = false; members[id].has_successor_answer = false
+  members[id].has_unverified_answer = false; members[id].has_successor_answer = false; members[id].predecessor_bound = 0
 }
 
 #define APPEND_ENTRY(next_subject, next_standing) \
@@ -291,7 +300,8 @@ inline record_answer() {
   :: else -> M.unconfirmed_log = LATER_LOG(P.last, M.unconfirmed_log)
   fi;
   M.has_unfenced_answer = M.is_old && (M.has_unfenced_answer || !P.is_fenced);
-  M.has_successor_answer = M.has_successor_answer || P.is_successor && !IS_VERIFIED(P);
+  M.has_successor_answer = M.has_successor_answer || P.is_successor && P.required_term == 0;
+  M.predecessor_bound = (P.is_successor && !IS_VERIFIED(P) -> P.required_log : M.predecessor_bound);
   M.has_unverified_answer = HAS_REPLACEMENT && (M.has_unverified_answer || !P.is_successor && !IS_VERIFIED(P))
 }
 
@@ -308,7 +318,9 @@ inline select_skipped() {
 }
 
 /* A quorum of three members can consist of a predecessor and of one member whose disk is rolled back. */
-#define LACKS_PREDECESSOR (FLAW != TRUST_SUCCESSOR && (M.has_successor_answer || M.is_successor) && \
+#define IS_SURVEYED(log) (COVERS(M.best_log, log) || COVERS(M.last, log) || FLAW == IGNORE_PREDECESSOR_BOUND)
+#define LACKS_PREDECESSOR (FLAW != TRUST_SUCCESSOR && (M.has_successor_answer || !IS_SURVEYED(M.predecessor_bound) || \
+  M.is_successor && (M.required_term == 0 || !IS_SURVEYED(M.required_log))) && \
   (M.has_unverified_answer || !M.is_successor && !IS_VERIFIED(M)))
 
 /* start_participation sets the required term, unless the member has one. */
@@ -413,7 +425,15 @@ end:
   :: d_step {
        HAS_REPLACEMENT && m == 1 && !has_replaced ->
        has_replaced = true; restart_member(); restart_count--; lose_record();
+       predecessor_last = RETURNS_PREDECESSOR * M.last; predecessor_term = RETURNS_PREDECESSOR * M.term;
        M.is_successor = true; M.last = 0; M.term = 0; M.has_voted = false
+     }
+  /* The controller has seen a successor without a term. One that has got a term since is the member that loses data. */
+  :: d_step {
+       m == 1 && predecessor_last != 0 && (M.term == 0 || CAN_LOSE_DATA(0) || FLAW == WITHDRAW_ACTIVE_SUCCESSOR) ->
+       restart_member(); restart_count--; lose_record(); damaged = (M.term != 0 && damaged == 0 -> m : damaged);
+       M.is_successor = false; M.last = predecessor_last; M.term = predecessor_term; M.has_voted = false;
+       predecessor_last = 0; predecessor_term = 0
      }
   /* The log archive has the initial entry if the group has been detached since, and otherwise every commit. */
   :: LOAD_ARCHIVE_COPY(1) :: LOAD_ARCHIVE_COPY(committed)

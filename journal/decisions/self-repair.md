@@ -66,9 +66,36 @@ A file counts as unchanged by its size and modification time, unless that time i
 - A drain first took the best machine that answered. While a site's spare restarted, it moved a gateway to another site, and nothing kept it from the log archive's machine. It now waits.
 - `cluster rotate` published whatever keys its directory had, so an older copy of that directory brought back a leaked token key. The state now lists the digests of replaced keys.
 - The delay counted only the dead machine's silence. After a site's power cut, a spare that booted 3 s earlier replaced an intact machine. A spare that was silent now waits for the delay too.
-- A replacement ends the predecessor's ability to answer for itself. If a second machine reboots before the successor has caught up, a group of three needs the predecessor's
-  directory back by hand, or an accepted loss. Moving it automatically was not built.
+- A replacement ends the predecessor's ability to answer for itself. If a second machine reboots before the successor has caught up, a group of three needed the predecessor's
+  directory back by hand, or an accepted loss. See the next section.
 - Moved nodes first took the lowest free ports, which changed a gateway's port for no reason.
+
+## A reboot before the successor has caught up
+
+A is replaced by the empty A', B reboots, and C runs. A commit may be on A and B alone, and B's disk may be old. Two cases differ.
+
+**A' has completed its survey,** which takes about a second, while its transfer can take minutes. Its required log then bounds all that A can have committed.
+It now reports that bound, and counts as verified if any surveyed log covers it. So the group goes on with B and C.
+
+**A' has not.** Then nothing tells this from the [impossible case](fence-without-exclusions.md#partitions-against-reboots) in which A is down and B reboots, and only A's disk helps.
+
+| Option | Verdict |
+|---|---|
+| Let the retired replica answer surveys | Peers refuse an earlier generation, and the group may need its entries too |
+| Copy the retired directory to the successor | A second kind of move, and as slow as the transfer |
+| **Give the next generation to the returned machine, which renames the directory back** | Chosen. The group sees a reboot of A |
+
+The first condition for that was a successor without a log. Spin found two leaders in one term: A' had voted for B, and both then forgot it. The successor must have no term either.
+The controller's observation may be outdated, which then counts as the one lost disk, so a group with two successors withdraws neither. The state keeps a replacement only until its successor is ready:
+otherwise a disk that is wiped months later would get its predecessor's data back.
+
+`fence-successor` passes with 253,000 states and `fence-successor-is-withdrawn` with 662,000. Without the comparison of the bound, or with the withdrawal of an active successor, each loses a commit.
+
+## A machine that dies during an addition
+
+A new group starts only when all its replicas answer, so it never had the ready majority that a repair requires. Empty peers alone are no reason to replace the third replica,
+because a group that has lost two disks looks the same. The state now lists an added group until just before the stored settings put it into service. Such a group has no client's write,
+and is repaired if a majority answers with empty logs. Each restart of `cluster add` may take `repair_delay` longer, because its default timeout was half of that.
 
 ## Measurements
 

@@ -99,6 +99,9 @@ func (a *Access) writeAddition(ctx context.Context, addition Addition, ports *su
 		if added, err = appendNodes(next.Cluster, addition); err != nil {
 			return err
 		}
+		if addition.Role.IsReplicated() {
+			next.UnstartedGroups = append(next.UnstartedGroups, added[0].ID.GetGroupName())
+		}
 		return placeAddedNodes(next.Cluster, added, addition.Hosts, next.GetNodeBasePort())
 	})
 	return added, err
@@ -195,12 +198,20 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 	if err := a.waitForAddedNodes(ctx, listAddedIDs(stored, grown), addition.StartTimeout); err != nil {
 		return err
 	}
+	if err := a.markGroupsStarted(ctx); err != nil {
+		return err
+	}
 	if err := a.waitForAddedShard(ctx, stored.ShardCount, addition.NodeTimeout); err != nil {
 		return err
 	}
+	restartTimeout := addition.NodeTimeout
+	if !a.IsLocal() {
+		// A restart waits for the node's peers, and so for the repair of a machine that has died meanwhile.
+		restartTimeout += grown.RepairDelay
+	}
 	restartRole := func(role config.Role) error {
 		ids := slices.DeleteFunc(a.orderRestarts(ctx), func(id config.NodeID) bool { return id.Role != role })
-		return a.restartInOrder(ctx, ids, addition.NodeTimeout, addition.OnRestarted)
+		return a.restartInOrder(ctx, ids, restartTimeout, addition.OnRestarted)
 	}
 	if grown.ShardCount > stored.ShardCount || grown.FinderCount > stored.FinderCount {
 		// A gateway is not ready while its file has any other change that is not stored.
@@ -223,6 +234,17 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 		return err
 	}
 	return a.waitForControls(ctx, uint32(grown.LedgerCount), addition.NodeTimeout)
+}
+
+// markGroupsStarted ends the period in which a controller replaces a replica of an added group without a ready majority.
+func (a *Access) markGroupsStarted(ctx context.Context) error {
+	if a.IsLocal() || len(a.store.GetState().UnstartedGroups) == 0 {
+		return nil
+	}
+	return a.changeState(ctx, "started the added group", func(next *machines.State) error {
+		next.UnstartedGroups = nil
+		return nil
+	})
 }
 
 // waitForControls returns once a gateway has copied the members' controls to ledger, which then accepts writes.

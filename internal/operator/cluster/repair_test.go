@@ -19,7 +19,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // startDeployment runs real daemons, with a repair_delay of 2 s. The arguments are those of Deployment.Start.
@@ -320,14 +319,13 @@ func TestMachinesRenewExpiredCertificates(t *testing.T) {
 	}
 }
 
-// rebootDuringRepair replaces machine 1 with machine 4, and reboots machine 2 before the successors start. It returns when
-// machine 1 is back, and ledger 1 reports that it lacks the predecessor. ids are the replaced nodes.
-func rebootDuringRepair(t *testing.T) (started *deployment.Deployment, api *client.Client, ids []config.NodeID) {
-	started, api = startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
+func TestGroupResumesAfterARebootDuringARepair(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
 	depositOnFirstLedger(t, api, "first")
 	lost, rebooted, successor := started.GetHost("1"), started.GetHost("2"), started.GetHost("4")
 	started.KillMachine(lost)
-	ids = listHostNodeIDs(started.Config, lost)
+	ids := listHostNodeIDs(started.Config, lost)
 	clustertest.WaitUntil(t, func() error { return started.ReplaceNodes(t.Context(), ids, successor) })
 	started.KillMachine(rebooted)
 	for _, node := range started.Config.ListNodesOn(rebooted) {
@@ -335,60 +333,57 @@ func rebootDuringRepair(t *testing.T) (started *deployment.Deployment, api *clie
 	}
 	requireNoError(t, started.StartMachine(rebooted))
 	clustertest.WaitUntil(t, func() error { return started.JoinMachine(t.Context(), successor) })
-	requireNoError(t, started.StartMachine(lost))
-	requireFileCount(t, started.GetMachinePath(lost, "data", "retired", "*"), len(ids))
 	clustertest.WaitUntil(t, func() error {
 		if reason := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[1]].GetNotReadyReason(); !strings.Contains(reason, "predecessors") {
 			return fmt.Errorf("not_ready_reason=%q, expected one that names the predecessors", reason)
 		}
 		return nil
 	})
-	return started, api, ids
+
+	requireNoError(t, started.StartMachine(lost))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+	if losses := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[0]].GetAcceptedLosses(); len(losses) > 0 {
+		t.Errorf("accepted_losses=%v, expected none", losses)
+	}
 }
 
-func TestKnownIssueGroupResumesAfterARebootDuringARepair(t *testing.T) {
-	t.Parallel()
-	started, _, _ := rebootDuringRepair(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	knownissue.ExpectFailure(t, "fenced", started.WaitUntilReady(ctx, firstLedgerIDs[1]))
-}
-
-func TestKnownIssueRepairReplacesAReplicaOfAGroupThatIsBeingAdded(t *testing.T) {
+func TestRepairReplacesAReplicaOfAGroupThatIsBeingAdded(t *testing.T) {
 	t.Parallel()
 	started, _ := startDeployment(t, "1 2 3", "5", "4", "ledger_count=1")
 	addition := newAddition(config.RoleLedger)
 	addition.Hosts, addition.StartTimeout = started.ListHosts("1 2 3"), time.Second
 	addition.OnWritten = func([]config.Node) { started.KillMachine(started.GetHost("3")) }
 	requireErrorContaining(t, dropResult(started.AddNodes(t.Context(), addition)), "complete the addition")
-	var failure error
-	waitForMachine(t, started, "3", func(machine *pb.MachineInfo) bool {
-		if failure = nil; machine.NodeCount > 0 {
-			failure = errors.New(machine.BlockedReason)
-		}
-		return machine.NodeCount == 0 || machine.NodeCount == 1 && strings.Contains(machine.BlockedReason, "ledger-2-3")
-	})
-	knownissue.ExpectFailure(t, "ledger-2-3 is not replaced", failure)
+	waitForMachine(t, started, "3", hasNoNodes)
+	requireNoError(t, started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}))
+	requireSecondLedger(t, started)
 }
 
-func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
+func TestAdditionOutlastsTheLossOfAMachine(t *testing.T) {
 	t.Parallel()
-	started, api, ids := rebootDuringRepair(t)
-	lost, successor := started.GetHost("1"), started.GetHost("4")
-	started.KillMachine(successor)
-	clustertest.WaitUntil(t, func() error {
-		if statuses := started.GetNodeStatuses(t.Context(), ids); len(statuses) > 0 {
-			return fmt.Errorf("%d successors still run", len(statuses))
-		}
-		return nil
-	})
-	for _, id := range slices.DeleteFunc(ids, func(id config.NodeID) bool { return !id.Role.IsReplicated() }) {
-		retired, _ := filepath.Glob(started.GetMachinePath(lost, "data", "retired", id.String()+"-*"))
-		target := started.GetMachinePath(successor, "data", id.String())
-		requireNoError(t, errors.Join(os.RemoveAll(target), os.Rename(retired[0], target), os.Remove(filepath.Join(target, machines.GenerationFileName))))
+	for name, diesBeforeTheStart := range map[string]bool{"before the group starts": true, "during the restarts": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			started, _ := startDeployment(t, "1 2 3", "5", "4", "ledger_count=1")
+			addition := newAddition(config.RoleLedger)
+			addition.Hosts = started.ListHosts("1 2 3")
+			if diesBeforeTheStart {
+				addition.OnWritten = func([]config.Node) { started.KillMachine(started.GetHost("3")) }
+			} else {
+				addition.OnRestarted = func(config.NodeID) { started.KillMachine(started.GetHost("3")) }
+			}
+			requireNoError(t, dropResult(started.AddNodes(t.Context(), addition)))
+			requireGeneration(t, started, 1)
+			requireSecondLedger(t, started)
+		})
 	}
-	requireNoError(t, errors.Join(started.StartMachine(successor), started.WaitUntilReady(newWaitContext(t))))
-	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
-		t.Errorf("balance = %d, expected 200", balance)
-	}
+}
+
+func requireSecondLedger(t *testing.T, started *deployment.Deployment) {
+	t.Helper()
+	_, api := connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
+	requireNoError(t, dropResult(api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 1, RequestId: "added"})))
 }

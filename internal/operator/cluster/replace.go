@@ -60,12 +60,11 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 			}
 			target, err := admitTarget(next.Cluster, id, cmp.Or(host, predecessor.GetHost()))
 			if err == nil {
-				err = next.AssignSuccessor(id, target)
+				err = next.ReplaceNode(id, target)
 			}
 			if err != nil {
 				return err
 			}
-			delete(next.Moves, id.String())
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/placement"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // GetNodeBasePort returns the first port that a machine's nodes may use.
@@ -31,6 +32,34 @@ func (s *State) AssignSuccessor(id config.NodeID, host string) error {
 	s.Cluster.SetMachine(predecessor)
 	// The node keeps its ports where they are free, so that a load balancer needs only the new host.
 	return placement.AssignAddresses(s.Cluster, node, host, max(node.GetPort(), s.GetNodeBasePort()))
+}
+
+// ReplaceNode is AssignSuccessor for a node that is lost, and whose successor therefore starts empty.
+func (s *State) ReplaceNode(id config.NodeID, host string) error {
+	predecessor, err := s.Cluster.GetNode(id)
+	if err != nil {
+		return err
+	}
+	if err := s.AssignSuccessor(id, host); err != nil {
+		return err
+	}
+	delete(s.Moves, id.String())
+	delete(s.Replacements, id.String())
+	// A replacement on the same machine rejects the data that is there.
+	if id.Role.IsReplicated() && host != predecessor.GetHost() {
+		s.Replacements[id.String()] = &pb.Replacement{
+			PredecessorHost: predecessor.GetHost(), PredecessorGeneration: predecessor.Generation, Generation: predecessor.Generation + 1,
+		}
+	}
+	return nil
+}
+
+// GetReplacement returns the replacement that has given node its generation, or nil.
+func (s *State) GetReplacement(node config.Node) *pb.Replacement {
+	if replacement := s.Replacements[node.ID.String()]; replacement != nil && replacement.Generation == node.Generation {
+		return replacement
+	}
+	return nil
 }
 
 // AssignDrainTarget is AssignSuccessor on the best machine that isAvailable accepts. A node that has a machine apart from its

@@ -104,6 +104,9 @@ func (s *State) Clone() *State {
 	if clone.Moves == nil {
 		clone.Moves = map[string]*pb.NodeMove{}
 	}
+	if clone.Replacements == nil {
+		clone.Replacements = map[string]*pb.Replacement{}
+	}
 	return clone
 }
 

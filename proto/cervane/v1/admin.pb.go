@@ -398,6 +398,10 @@ type NodeStatus struct {
 	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap" json:"awaits_bootstrap,omitempty"`
 	// The replica is loading the log archive's copy, or has MemberStatus.depends_on_proven_copy.
 	UsesArchiveCopy bool `protobuf:"varint,85,opt,name=uses_archive_copy,json=usesArchiveCopy" json:"uses_archive_copy,omitempty"`
+	// The replica is a successor without a term or a log, and its group has stalled for lack of the predecessor.
+	AwaitsPredecessor bool `protobuf:"varint,86,opt,name=awaits_predecessor,json=awaitsPredecessor" json:"awaits_predecessor,omitempty"`
+	// The group's clock at applied_index, or 0 if the replica has applied no entry with a time.
+	AppliedTimeMs int64 `protobuf:"varint,87,opt,name=applied_time_ms,json=appliedTimeMs" json:"applied_time_ms,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
 	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings" json:"file_settings,omitempty"`
 	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
@@ -551,6 +555,20 @@ func (x *NodeStatus) GetUsesArchiveCopy() bool {
 		return x.UsesArchiveCopy
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAwaitsPredecessor() bool {
+	if x != nil {
+		return x.AwaitsPredecessor
+	}
+	return false
+}
+
+func (x *NodeStatus) GetAppliedTimeMs() int64 {
+	if x != nil {
+		return x.AppliedTimeMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetFileSettings() []string {
@@ -1112,7 +1130,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xc9\x06\n" +
+	"\x14RaiseVersionResponse\"\xa0\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1133,7 +1151,9 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x12awaited_member_ids\x18\x12 \x03(\x04R\x10awaitedMemberIds\x12A\n" +
 	"\x0faccepted_losses\x18\x13 \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12)\n" +
 	"\x10awaits_bootstrap\x18\x10 \x01(\bR\x0fawaitsBootstrap\x12*\n" +
-	"\x11uses_archive_copy\x18U \x01(\bR\x0fusesArchiveCopy\x12#\n" +
+	"\x11uses_archive_copy\x18U \x01(\bR\x0fusesArchiveCopy\x12-\n" +
+	"\x12awaits_predecessor\x18V \x01(\bR\x11awaitsPredecessor\x12&\n" +
+	"\x0fapplied_time_ms\x18W \x01(\x03R\rappliedTimeMs\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +

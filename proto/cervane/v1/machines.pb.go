@@ -111,8 +111,12 @@ type ClusterState struct {
 	RetiredDigests [][]byte `protobuf:"bytes,12,rep,name=retired_digests,json=retiredDigests" json:"retired_digests,omitempty"`
 	// "cluster bootstrap" has completed, so empty replicas have lost their data.
 	IsBootstrapped bool `protobuf:"varint,13,opt,name=is_bootstrapped,json=isBootstrapped" json:"is_bootstrapped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of the added groups that are not in service yet, and so hold no client's write.
+	UnstartedGroups []string `protobuf:"bytes,14,rep,name=unstarted_groups,json=unstartedGroups" json:"unstarted_groups,omitempty"`
+	// By node name, from the replacement of a replica until a controller has seen its successor ready.
+	Replacements  map[string]*Replacement `protobuf:"bytes,15,rep,name=replacements" json:"replacements,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -236,6 +240,91 @@ func (x *ClusterState) GetIsBootstrapped() bool {
 	return false
 }
 
+func (x *ClusterState) GetUnstartedGroups() []string {
+	if x != nil {
+		return x.UnstartedGroups
+	}
+	return nil
+}
+
+func (x *ClusterState) GetReplacements() map[string]*Replacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+// Replacement locates the data of a replica whose successor has started empty on another machine.
+type Replacement struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	PredecessorHost       string                 `protobuf:"bytes,1,opt,name=predecessor_host,json=predecessorHost" json:"predecessor_host,omitempty"`
+	PredecessorGeneration uint32                 `protobuf:"varint,2,opt,name=predecessor_generation,json=predecessorGeneration" json:"predecessor_generation,omitempty"`
+	// That of the successor.
+	Generation uint32 `protobuf:"varint,3,opt,name=generation" json:"generation,omitempty"`
+	// The successor has been withdrawn. The node with this generation starts from the predecessor's retired data.
+	IsWithdrawn   bool `protobuf:"varint,4,opt,name=is_withdrawn,json=isWithdrawn" json:"is_withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_cervane_v1_machines_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_machines_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Replacement) GetPredecessorHost() string {
+	if x != nil {
+		return x.PredecessorHost
+	}
+	return ""
+}
+
+func (x *Replacement) GetPredecessorGeneration() uint32 {
+	if x != nil {
+		return x.PredecessorGeneration
+	}
+	return 0
+}
+
+func (x *Replacement) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Replacement) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
+	}
+	return false
+}
+
 type StateChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
@@ -249,7 +338,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[1]
+	mi := &file_cervane_v1_machines_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +350,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[1]
+	mi := &file_cervane_v1_machines_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +363,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StateChange) GetVersion() uint64 {
@@ -318,7 +407,7 @@ type MachineRecord struct {
 
 func (x *MachineRecord) Reset() {
 	*x = MachineRecord{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[2]
+	mi := &file_cervane_v1_machines_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +419,7 @@ func (x *MachineRecord) String() string {
 func (*MachineRecord) ProtoMessage() {}
 
 func (x *MachineRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[2]
+	mi := &file_cervane_v1_machines_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +432,7 @@ func (x *MachineRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRecord.ProtoReflect.Descriptor instead.
 func (*MachineRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MachineRecord) GetPublicKey() []byte {
@@ -412,7 +501,7 @@ type NodeMove struct {
 
 func (x *NodeMove) Reset() {
 	*x = NodeMove{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[3]
+	mi := &file_cervane_v1_machines_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +513,7 @@ func (x *NodeMove) String() string {
 func (*NodeMove) ProtoMessage() {}
 
 func (x *NodeMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[3]
+	mi := &file_cervane_v1_machines_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +526,7 @@ func (x *NodeMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMove.ProtoReflect.Descriptor instead.
 func (*NodeMove) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeMove) GetMoveId() uint64 {
@@ -494,7 +583,7 @@ type StoredJoinToken struct {
 
 func (x *StoredJoinToken) Reset() {
 	*x = StoredJoinToken{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[4]
+	mi := &file_cervane_v1_machines_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +595,7 @@ func (x *StoredJoinToken) String() string {
 func (*StoredJoinToken) ProtoMessage() {}
 
 func (x *StoredJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[4]
+	mi := &file_cervane_v1_machines_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +608,7 @@ func (x *StoredJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredJoinToken.ProtoReflect.Descriptor instead.
 func (*StoredJoinToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredJoinToken) GetClusterId() string {
@@ -591,7 +680,7 @@ type StoredVote struct {
 
 func (x *StoredVote) Reset() {
 	*x = StoredVote{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[5]
+	mi := &file_cervane_v1_machines_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +692,7 @@ func (x *StoredVote) String() string {
 func (*StoredVote) ProtoMessage() {}
 
 func (x *StoredVote) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[5]
+	mi := &file_cervane_v1_machines_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +705,7 @@ func (x *StoredVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVote.ProtoReflect.Descriptor instead.
 func (*StoredVote) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredVote) GetBaseChangeId() uint64 {
@@ -657,7 +746,7 @@ type GetMachineStatusRequest struct {
 
 func (x *GetMachineStatusRequest) Reset() {
 	*x = GetMachineStatusRequest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[6]
+	mi := &file_cervane_v1_machines_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +758,7 @@ func (x *GetMachineStatusRequest) String() string {
 func (*GetMachineStatusRequest) ProtoMessage() {}
 
 func (x *GetMachineStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[6]
+	mi := &file_cervane_v1_machines_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +771,7 @@ func (x *GetMachineStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMachineStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMachineStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetMachineStatusRequest) GetKnownChangeId() uint64 {
@@ -720,7 +809,7 @@ type MachineStatus struct {
 
 func (x *MachineStatus) Reset() {
 	*x = MachineStatus{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[7]
+	mi := &file_cervane_v1_machines_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +821,7 @@ func (x *MachineStatus) String() string {
 func (*MachineStatus) ProtoMessage() {}
 
 func (x *MachineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[7]
+	mi := &file_cervane_v1_machines_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +834,7 @@ func (x *MachineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineStatus.ProtoReflect.Descriptor instead.
 func (*MachineStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MachineStatus) GetPublicKey() []byte {
@@ -841,7 +930,7 @@ type InstallFilesRequest struct {
 
 func (x *InstallFilesRequest) Reset() {
 	*x = InstallFilesRequest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[8]
+	mi := &file_cervane_v1_machines_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +942,7 @@ func (x *InstallFilesRequest) String() string {
 func (*InstallFilesRequest) ProtoMessage() {}
 
 func (x *InstallFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[8]
+	mi := &file_cervane_v1_machines_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +955,7 @@ func (x *InstallFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallFilesRequest.ProtoReflect.Descriptor instead.
 func (*InstallFilesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InstallFilesRequest) GetState() *ClusterState {
@@ -916,7 +1005,7 @@ type VoteOnStateRequest struct {
 
 func (x *VoteOnStateRequest) Reset() {
 	*x = VoteOnStateRequest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[9]
+	mi := &file_cervane_v1_machines_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1017,7 @@ func (x *VoteOnStateRequest) String() string {
 func (*VoteOnStateRequest) ProtoMessage() {}
 
 func (x *VoteOnStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[9]
+	mi := &file_cervane_v1_machines_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1030,7 @@ func (x *VoteOnStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteOnStateRequest.ProtoReflect.Descriptor instead.
 func (*VoteOnStateRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoteOnStateRequest) GetBaseState() *ClusterState {
@@ -975,7 +1064,7 @@ type VoteOnStateResponse struct {
 
 func (x *VoteOnStateResponse) Reset() {
 	*x = VoteOnStateResponse{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[10]
+	mi := &file_cervane_v1_machines_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1076,7 @@ func (x *VoteOnStateResponse) String() string {
 func (*VoteOnStateResponse) ProtoMessage() {}
 
 func (x *VoteOnStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[10]
+	mi := &file_cervane_v1_machines_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1089,7 @@ func (x *VoteOnStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteOnStateResponse.ProtoReflect.Descriptor instead.
 func (*VoteOnStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoteOnStateResponse) GetVote() *StoredVote {
@@ -1019,7 +1108,7 @@ type ProbeMachineRequest struct {
 
 func (x *ProbeMachineRequest) Reset() {
 	*x = ProbeMachineRequest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[11]
+	mi := &file_cervane_v1_machines_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1120,7 @@ func (x *ProbeMachineRequest) String() string {
 func (*ProbeMachineRequest) ProtoMessage() {}
 
 func (x *ProbeMachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[11]
+	mi := &file_cervane_v1_machines_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1133,7 @@ func (x *ProbeMachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMachineRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMachineRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeMachineRequest) GetHost() string {
@@ -1063,7 +1152,7 @@ type ProbeMachineResponse struct {
 
 func (x *ProbeMachineResponse) Reset() {
 	*x = ProbeMachineResponse{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[12]
+	mi := &file_cervane_v1_machines_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1164,7 @@ func (x *ProbeMachineResponse) String() string {
 func (*ProbeMachineResponse) ProtoMessage() {}
 
 func (x *ProbeMachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[12]
+	mi := &file_cervane_v1_machines_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1177,7 @@ func (x *ProbeMachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMachineResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMachineResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeMachineResponse) GetIsReachable() bool {
@@ -1114,7 +1203,7 @@ type ReceiveFilesRequest struct {
 
 func (x *ReceiveFilesRequest) Reset() {
 	*x = ReceiveFilesRequest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[13]
+	mi := &file_cervane_v1_machines_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1215,7 @@ func (x *ReceiveFilesRequest) String() string {
 func (*ReceiveFilesRequest) ProtoMessage() {}
 
 func (x *ReceiveFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[13]
+	mi := &file_cervane_v1_machines_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1228,7 @@ func (x *ReceiveFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReceiveFilesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReceiveFilesRequest) GetNodeName() string {
@@ -1189,7 +1278,7 @@ type CopyManifest struct {
 
 func (x *CopyManifest) Reset() {
 	*x = CopyManifest{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[14]
+	mi := &file_cervane_v1_machines_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1290,7 @@ func (x *CopyManifest) String() string {
 func (*CopyManifest) ProtoMessage() {}
 
 func (x *CopyManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[14]
+	mi := &file_cervane_v1_machines_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1303,7 @@ func (x *CopyManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyManifest.ProtoReflect.Descriptor instead.
 func (*CopyManifest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyManifest) GetDirectories() []string {
@@ -1246,7 +1335,7 @@ type ReceiveFilesResponse struct {
 
 func (x *ReceiveFilesResponse) Reset() {
 	*x = ReceiveFilesResponse{}
-	mi := &file_cervane_v1_machines_proto_msgTypes[15]
+	mi := &file_cervane_v1_machines_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1347,7 @@ func (x *ReceiveFilesResponse) String() string {
 func (*ReceiveFilesResponse) ProtoMessage() {}
 
 func (x *ReceiveFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_machines_proto_msgTypes[15]
+	mi := &file_cervane_v1_machines_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1360,7 @@ func (x *ReceiveFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReceiveFilesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_machines_proto_rawDescGZIP(), []int{16}
 }
 
 var File_cervane_v1_machines_proto protoreflect.FileDescriptor
@@ -1279,7 +1368,7 @@ var File_cervane_v1_machines_proto protoreflect.FileDescriptor
 const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/machines.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\xc1\x06\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\x96\b\n" +
 	"\fClusterState\x12!\n" +
 	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.cervane.v1.StateChangeR\achanges\x12!\n" +
@@ -1294,7 +1383,9 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	" \x03(\v2#.cervane.v1.ClusterState.MovesEntryR\x05moves\x12\x1c\n" +
 	"\tsignature\x18\v \x01(\fR\tsignature\x12'\n" +
 	"\x0fretired_digests\x18\f \x03(\fR\x0eretiredDigests\x12'\n" +
-	"\x0fis_bootstrapped\x18\r \x01(\bR\x0eisBootstrapped\x1aV\n" +
+	"\x0fis_bootstrapped\x18\r \x01(\bR\x0eisBootstrapped\x12)\n" +
+	"\x10unstarted_groups\x18\x0e \x03(\tR\x0funstartedGroups\x12N\n" +
+	"\freplacements\x18\x0f \x03(\v2*.cervane.v1.ClusterState.ReplacementsEntryR\freplacements\x1aV\n" +
 	"\rMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.cervane.v1.MachineRecordR\x05value:\x028\x01\x1a@\n" +
@@ -1304,7 +1395,17 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"MovesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.cervane.v1.NodeMoveR\x05value:\x028\x01\"x\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.cervane.v1.NodeMoveR\x05value:\x028\x01\x1aX\n" +
+	"\x11ReplacementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.ReplacementR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\vReplacement\x12)\n" +
+	"\x10predecessor_host\x18\x01 \x01(\tR\x0fpredecessorHost\x125\n" +
+	"\x16predecessor_generation\x18\x02 \x01(\rR\x15predecessorGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12!\n" +
+	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\"x\n" +
 	"\vStateChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tchange_id\x18\x02 \x01(\x04R\bchangeId\x122\n" +
@@ -1439,80 +1540,84 @@ func file_cervane_v1_machines_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_machines_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cervane_v1_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cervane_v1_machines_proto_goTypes = []any{
 	(MovePhase)(0),                  // 0: cervane.v1.MovePhase
 	(*ClusterState)(nil),            // 1: cervane.v1.ClusterState
-	(*StateChange)(nil),             // 2: cervane.v1.StateChange
-	(*MachineRecord)(nil),           // 3: cervane.v1.MachineRecord
-	(*NodeMove)(nil),                // 4: cervane.v1.NodeMove
-	(*StoredJoinToken)(nil),         // 5: cervane.v1.StoredJoinToken
-	(*StoredVote)(nil),              // 6: cervane.v1.StoredVote
-	(*GetMachineStatusRequest)(nil), // 7: cervane.v1.GetMachineStatusRequest
-	(*MachineStatus)(nil),           // 8: cervane.v1.MachineStatus
-	(*InstallFilesRequest)(nil),     // 9: cervane.v1.InstallFilesRequest
-	(*VoteOnStateRequest)(nil),      // 10: cervane.v1.VoteOnStateRequest
-	(*VoteOnStateResponse)(nil),     // 11: cervane.v1.VoteOnStateResponse
-	(*ProbeMachineRequest)(nil),     // 12: cervane.v1.ProbeMachineRequest
-	(*ProbeMachineResponse)(nil),    // 13: cervane.v1.ProbeMachineResponse
-	(*ReceiveFilesRequest)(nil),     // 14: cervane.v1.ReceiveFilesRequest
-	(*CopyManifest)(nil),            // 15: cervane.v1.CopyManifest
-	(*ReceiveFilesResponse)(nil),    // 16: cervane.v1.ReceiveFilesResponse
-	nil,                             // 17: cervane.v1.ClusterState.MachinesEntry
-	nil,                             // 18: cervane.v1.ClusterState.SecretDigestsEntry
-	nil,                             // 19: cervane.v1.ClusterState.MovesEntry
-	nil,                             // 20: cervane.v1.MachineStatus.CertificateRequestsEntry
-	nil,                             // 21: cervane.v1.MachineStatus.CredentialsFingerprintsEntry
-	nil,                             // 22: cervane.v1.MachineStatus.CopiedPhasesEntry
-	nil,                             // 23: cervane.v1.MachineStatus.MoveFailuresEntry
-	nil,                             // 24: cervane.v1.InstallFilesRequest.SecretsEntry
-	nil,                             // 25: cervane.v1.InstallFilesRequest.CertificatesEntry
-	nil,                             // 26: cervane.v1.CopyManifest.FileSizesEntry
-	(*OperatorAction)(nil),          // 27: cervane.v1.OperatorAction
-	(*MachineReport)(nil),           // 28: cervane.v1.MachineReport
+	(*Replacement)(nil),             // 2: cervane.v1.Replacement
+	(*StateChange)(nil),             // 3: cervane.v1.StateChange
+	(*MachineRecord)(nil),           // 4: cervane.v1.MachineRecord
+	(*NodeMove)(nil),                // 5: cervane.v1.NodeMove
+	(*StoredJoinToken)(nil),         // 6: cervane.v1.StoredJoinToken
+	(*StoredVote)(nil),              // 7: cervane.v1.StoredVote
+	(*GetMachineStatusRequest)(nil), // 8: cervane.v1.GetMachineStatusRequest
+	(*MachineStatus)(nil),           // 9: cervane.v1.MachineStatus
+	(*InstallFilesRequest)(nil),     // 10: cervane.v1.InstallFilesRequest
+	(*VoteOnStateRequest)(nil),      // 11: cervane.v1.VoteOnStateRequest
+	(*VoteOnStateResponse)(nil),     // 12: cervane.v1.VoteOnStateResponse
+	(*ProbeMachineRequest)(nil),     // 13: cervane.v1.ProbeMachineRequest
+	(*ProbeMachineResponse)(nil),    // 14: cervane.v1.ProbeMachineResponse
+	(*ReceiveFilesRequest)(nil),     // 15: cervane.v1.ReceiveFilesRequest
+	(*CopyManifest)(nil),            // 16: cervane.v1.CopyManifest
+	(*ReceiveFilesResponse)(nil),    // 17: cervane.v1.ReceiveFilesResponse
+	nil,                             // 18: cervane.v1.ClusterState.MachinesEntry
+	nil,                             // 19: cervane.v1.ClusterState.SecretDigestsEntry
+	nil,                             // 20: cervane.v1.ClusterState.MovesEntry
+	nil,                             // 21: cervane.v1.ClusterState.ReplacementsEntry
+	nil,                             // 22: cervane.v1.MachineStatus.CertificateRequestsEntry
+	nil,                             // 23: cervane.v1.MachineStatus.CredentialsFingerprintsEntry
+	nil,                             // 24: cervane.v1.MachineStatus.CopiedPhasesEntry
+	nil,                             // 25: cervane.v1.MachineStatus.MoveFailuresEntry
+	nil,                             // 26: cervane.v1.InstallFilesRequest.SecretsEntry
+	nil,                             // 27: cervane.v1.InstallFilesRequest.CertificatesEntry
+	nil,                             // 28: cervane.v1.CopyManifest.FileSizesEntry
+	(*OperatorAction)(nil),          // 29: cervane.v1.OperatorAction
+	(*MachineReport)(nil),           // 30: cervane.v1.MachineReport
 }
 var file_cervane_v1_machines_proto_depIdxs = []int32{
-	2,  // 0: cervane.v1.ClusterState.changes:type_name -> cervane.v1.StateChange
-	17, // 1: cervane.v1.ClusterState.machines:type_name -> cervane.v1.ClusterState.MachinesEntry
-	18, // 2: cervane.v1.ClusterState.secret_digests:type_name -> cervane.v1.ClusterState.SecretDigestsEntry
-	19, // 3: cervane.v1.ClusterState.moves:type_name -> cervane.v1.ClusterState.MovesEntry
-	27, // 4: cervane.v1.StateChange.action:type_name -> cervane.v1.OperatorAction
-	0,  // 5: cervane.v1.NodeMove.phase:type_name -> cervane.v1.MovePhase
-	1,  // 6: cervane.v1.StoredVote.accepted_state:type_name -> cervane.v1.ClusterState
-	1,  // 7: cervane.v1.MachineStatus.state:type_name -> cervane.v1.ClusterState
-	20, // 8: cervane.v1.MachineStatus.certificate_requests:type_name -> cervane.v1.MachineStatus.CertificateRequestsEntry
-	21, // 9: cervane.v1.MachineStatus.credentials_fingerprints:type_name -> cervane.v1.MachineStatus.CredentialsFingerprintsEntry
-	22, // 10: cervane.v1.MachineStatus.copied_phases:type_name -> cervane.v1.MachineStatus.CopiedPhasesEntry
-	23, // 11: cervane.v1.MachineStatus.move_failures:type_name -> cervane.v1.MachineStatus.MoveFailuresEntry
-	28, // 12: cervane.v1.MachineStatus.report:type_name -> cervane.v1.MachineReport
-	1,  // 13: cervane.v1.InstallFilesRequest.state:type_name -> cervane.v1.ClusterState
-	24, // 14: cervane.v1.InstallFilesRequest.secrets:type_name -> cervane.v1.InstallFilesRequest.SecretsEntry
-	25, // 15: cervane.v1.InstallFilesRequest.certificates:type_name -> cervane.v1.InstallFilesRequest.CertificatesEntry
-	28, // 16: cervane.v1.InstallFilesRequest.report:type_name -> cervane.v1.MachineReport
-	1,  // 17: cervane.v1.VoteOnStateRequest.base_state:type_name -> cervane.v1.ClusterState
-	1,  // 18: cervane.v1.VoteOnStateRequest.proposed_state:type_name -> cervane.v1.ClusterState
-	6,  // 19: cervane.v1.VoteOnStateResponse.vote:type_name -> cervane.v1.StoredVote
-	4,  // 20: cervane.v1.ReceiveFilesRequest.move:type_name -> cervane.v1.NodeMove
-	15, // 21: cervane.v1.ReceiveFilesRequest.manifest:type_name -> cervane.v1.CopyManifest
-	26, // 22: cervane.v1.CopyManifest.file_sizes:type_name -> cervane.v1.CopyManifest.FileSizesEntry
-	3,  // 23: cervane.v1.ClusterState.MachinesEntry.value:type_name -> cervane.v1.MachineRecord
-	4,  // 24: cervane.v1.ClusterState.MovesEntry.value:type_name -> cervane.v1.NodeMove
-	0,  // 25: cervane.v1.MachineStatus.CopiedPhasesEntry.value:type_name -> cervane.v1.MovePhase
-	7,  // 26: cervane.v1.MachineService.GetMachineStatus:input_type -> cervane.v1.GetMachineStatusRequest
-	9,  // 27: cervane.v1.MachineService.InstallFiles:input_type -> cervane.v1.InstallFilesRequest
-	10, // 28: cervane.v1.MachineService.VoteOnState:input_type -> cervane.v1.VoteOnStateRequest
-	12, // 29: cervane.v1.MachineService.ProbeMachine:input_type -> cervane.v1.ProbeMachineRequest
-	14, // 30: cervane.v1.MachineService.ReceiveFiles:input_type -> cervane.v1.ReceiveFilesRequest
-	8,  // 31: cervane.v1.MachineService.GetMachineStatus:output_type -> cervane.v1.MachineStatus
-	8,  // 32: cervane.v1.MachineService.InstallFiles:output_type -> cervane.v1.MachineStatus
-	11, // 33: cervane.v1.MachineService.VoteOnState:output_type -> cervane.v1.VoteOnStateResponse
-	13, // 34: cervane.v1.MachineService.ProbeMachine:output_type -> cervane.v1.ProbeMachineResponse
-	16, // 35: cervane.v1.MachineService.ReceiveFiles:output_type -> cervane.v1.ReceiveFilesResponse
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 0: cervane.v1.ClusterState.changes:type_name -> cervane.v1.StateChange
+	18, // 1: cervane.v1.ClusterState.machines:type_name -> cervane.v1.ClusterState.MachinesEntry
+	19, // 2: cervane.v1.ClusterState.secret_digests:type_name -> cervane.v1.ClusterState.SecretDigestsEntry
+	20, // 3: cervane.v1.ClusterState.moves:type_name -> cervane.v1.ClusterState.MovesEntry
+	21, // 4: cervane.v1.ClusterState.replacements:type_name -> cervane.v1.ClusterState.ReplacementsEntry
+	29, // 5: cervane.v1.StateChange.action:type_name -> cervane.v1.OperatorAction
+	0,  // 6: cervane.v1.NodeMove.phase:type_name -> cervane.v1.MovePhase
+	1,  // 7: cervane.v1.StoredVote.accepted_state:type_name -> cervane.v1.ClusterState
+	1,  // 8: cervane.v1.MachineStatus.state:type_name -> cervane.v1.ClusterState
+	22, // 9: cervane.v1.MachineStatus.certificate_requests:type_name -> cervane.v1.MachineStatus.CertificateRequestsEntry
+	23, // 10: cervane.v1.MachineStatus.credentials_fingerprints:type_name -> cervane.v1.MachineStatus.CredentialsFingerprintsEntry
+	24, // 11: cervane.v1.MachineStatus.copied_phases:type_name -> cervane.v1.MachineStatus.CopiedPhasesEntry
+	25, // 12: cervane.v1.MachineStatus.move_failures:type_name -> cervane.v1.MachineStatus.MoveFailuresEntry
+	30, // 13: cervane.v1.MachineStatus.report:type_name -> cervane.v1.MachineReport
+	1,  // 14: cervane.v1.InstallFilesRequest.state:type_name -> cervane.v1.ClusterState
+	26, // 15: cervane.v1.InstallFilesRequest.secrets:type_name -> cervane.v1.InstallFilesRequest.SecretsEntry
+	27, // 16: cervane.v1.InstallFilesRequest.certificates:type_name -> cervane.v1.InstallFilesRequest.CertificatesEntry
+	30, // 17: cervane.v1.InstallFilesRequest.report:type_name -> cervane.v1.MachineReport
+	1,  // 18: cervane.v1.VoteOnStateRequest.base_state:type_name -> cervane.v1.ClusterState
+	1,  // 19: cervane.v1.VoteOnStateRequest.proposed_state:type_name -> cervane.v1.ClusterState
+	7,  // 20: cervane.v1.VoteOnStateResponse.vote:type_name -> cervane.v1.StoredVote
+	5,  // 21: cervane.v1.ReceiveFilesRequest.move:type_name -> cervane.v1.NodeMove
+	16, // 22: cervane.v1.ReceiveFilesRequest.manifest:type_name -> cervane.v1.CopyManifest
+	28, // 23: cervane.v1.CopyManifest.file_sizes:type_name -> cervane.v1.CopyManifest.FileSizesEntry
+	4,  // 24: cervane.v1.ClusterState.MachinesEntry.value:type_name -> cervane.v1.MachineRecord
+	5,  // 25: cervane.v1.ClusterState.MovesEntry.value:type_name -> cervane.v1.NodeMove
+	2,  // 26: cervane.v1.ClusterState.ReplacementsEntry.value:type_name -> cervane.v1.Replacement
+	0,  // 27: cervane.v1.MachineStatus.CopiedPhasesEntry.value:type_name -> cervane.v1.MovePhase
+	8,  // 28: cervane.v1.MachineService.GetMachineStatus:input_type -> cervane.v1.GetMachineStatusRequest
+	10, // 29: cervane.v1.MachineService.InstallFiles:input_type -> cervane.v1.InstallFilesRequest
+	11, // 30: cervane.v1.MachineService.VoteOnState:input_type -> cervane.v1.VoteOnStateRequest
+	13, // 31: cervane.v1.MachineService.ProbeMachine:input_type -> cervane.v1.ProbeMachineRequest
+	15, // 32: cervane.v1.MachineService.ReceiveFiles:input_type -> cervane.v1.ReceiveFilesRequest
+	9,  // 33: cervane.v1.MachineService.GetMachineStatus:output_type -> cervane.v1.MachineStatus
+	9,  // 34: cervane.v1.MachineService.InstallFiles:output_type -> cervane.v1.MachineStatus
+	12, // 35: cervane.v1.MachineService.VoteOnState:output_type -> cervane.v1.VoteOnStateResponse
+	14, // 36: cervane.v1.MachineService.ProbeMachine:output_type -> cervane.v1.ProbeMachineResponse
+	17, // 37: cervane.v1.MachineService.ReceiveFiles:output_type -> cervane.v1.ReceiveFilesResponse
+	33, // [33:38] is the sub-list for method output_type
+	28, // [28:33] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_machines_proto_init() }
@@ -1528,7 +1633,7 @@ func file_cervane_v1_machines_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_machines_proto_rawDesc), len(file_cervane_v1_machines_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1938,6 +1938,10 @@ type MemberReport struct {
 	RecordedLog *RecordedLog `protobuf:"bytes,55,opt,name=recorded_log,json=recordedLog,proto3" json:"recorded_log,omitempty"`
 	// Set in an answer: the sender confirms the asker's record, and its log has all of recorded_log.
 	HasRecordedLog bool `protobuf:"varint,56,opt,name=has_recorded_log,json=hasRecordedLog,proto3" json:"has_recorded_log,omitempty"`
+	// Set in the answer of a successor that has completed its survey: a log that ends here or later has every entry that
+	// has committed with the predecessor's help.
+	PredecessorTerm  uint64 `protobuf:"varint,57,opt,name=predecessor_term,json=predecessorTerm,proto3" json:"predecessor_term,omitempty"`
+	PredecessorIndex uint64 `protobuf:"varint,58,opt,name=predecessor_index,json=predecessorIndex,proto3" json:"predecessor_index,omitempty"`
 	// Set in an answer: the sender's log is a copy from the log archive that may lack confirmed entries.
 	HasUnprovenCopy bool `protobuf:"varint,60,opt,name=has_unproven_copy,json=hasUnprovenCopy,proto3" json:"has_unproven_copy,omitempty"`
 	// Set in an answer: the sender's log is still the proven copy from the log archive, and has every known commit.
@@ -2207,6 +2211,20 @@ func (x *MemberReport) GetHasRecordedLog() bool {
 		return x.HasRecordedLog
 	}
 	return false
+}
+
+func (x *MemberReport) GetPredecessorTerm() uint64 {
+	if x != nil {
+		return x.PredecessorTerm
+	}
+	return 0
+}
+
+func (x *MemberReport) GetPredecessorIndex() uint64 {
+	if x != nil {
+		return x.PredecessorIndex
+	}
+	return 0
 }
 
 func (x *MemberReport) GetHasUnprovenCopy() bool {
@@ -3101,7 +3119,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9a\f\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xf2\f\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3139,7 +3157,9 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tlog_state\x185 \x01(\x0e2\x14.cervane.v1.LogStateR\blogState\x12'\n" +
 	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembers\x12:\n" +
 	"\frecorded_log\x187 \x01(\v2\x17.cervane.v1.RecordedLogR\vrecordedLog\x12(\n" +
-	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLog\x12*\n" +
+	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLog\x12)\n" +
+	"\x10predecessor_term\x189 \x01(\x04R\x0fpredecessorTerm\x12+\n" +
+	"\x11predecessor_index\x18: \x01(\x04R\x10predecessorIndex\x12*\n" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacyB\x11\n" +

@@ -1571,6 +1571,20 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.PredecessorIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.PredecessorTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HasRecordedLog {
 		i--
 		if m.HasRecordedLog {
@@ -3122,6 +3136,12 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.HasRecordedLog {
 		n += 3
+	}
+	if m.PredecessorTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorTerm))
+	}
+	if m.PredecessorIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorIndex))
 	}
 	if m.HasUnprovenCopy {
 		n += 3
@@ -7679,6 +7699,44 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecordedLog = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorTerm", wireType)
+			}
+			m.PredecessorTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorIndex", wireType)
+			}
+			m.PredecessorIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUnprovenCopy", wireType)

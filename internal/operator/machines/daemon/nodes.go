@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
@@ -213,6 +214,21 @@ func (d *daemon) retireData(dataDirectory string, keptGeneration []byte) error {
 	return ignoreAbsence(atomicfile.Rename(dataDirectory, retired))
 }
 
+// findRetiredData returns the latest directory that retireData has moved from dataDirectory with generation.
+func findRetiredData(dataDirectory string, generation []byte) (directory string, isFound bool) {
+	parent := filepath.Join(filepath.Dir(dataDirectory), retiredDirectoryName)
+	// Without the data, the node starts empty and its group keeps waiting.
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range slices.Backward(entries) {
+		directory = filepath.Join(parent, entry.Name())
+		stored, _ := os.ReadFile(filepath.Join(directory, machines.GenerationFileName))
+		if strings.HasPrefix(entry.Name(), filepath.Base(dataDirectory)+"-") && bytes.Equal(stored, generation) {
+			return directory, true
+		}
+	}
+	return "", false
+}
+
 func (d *daemon) followNode(state *machines.State, assigned config.Node, node *managedNode) error {
 	file, err := d.prepareNodeFile(assigned.ID, node)
 	if err != nil {
@@ -244,8 +260,8 @@ func (d *daemon) prepareNodeFile(id config.NodeID, node *managedNode) (*config.N
 	return config.LoadNodeFile(node.getNodeFile())
 }
 
-// prepareData gives the node the copy that a move has brought, and never the data of another generation. Data without
-// a generation file is from release 0.4.0.
+// prepareData gives the node the copy that a move has brought or the data of a withdrawn replacement, and otherwise never
+// the data of another generation. Data without a generation file is from release 0.4.0.
 func (d *daemon) prepareData(state *machines.State, assigned config.Node, dataDirectory string) error {
 	generation, path := describeGeneration(state.Cluster.ID, assigned.Generation), filepath.Join(dataDirectory, machines.GenerationFileName)
 	stored, err := os.ReadFile(path)
@@ -257,6 +273,9 @@ func (d *daemon) prepareData(state *machines.State, assigned config.Node, dataDi
 		if err := d.retireData(dataDirectory, generation); err != nil {
 			return err
 		}
+	}
+	if replacement := state.GetReplacement(assigned); replacement.GetIsWithdrawn() {
+		copyDirectory, hasCopy = findRetiredData(dataDirectory, describeGeneration(state.Cluster.ID, replacement.PredecessorGeneration))
 	}
 	if hasCopy {
 		if err := atomicfile.Rename(copyDirectory, dataDirectory); err != nil {

@@ -146,12 +146,12 @@ func (c *Controller) buildReport(view *machines.View) *pb.MachineReport {
 	return report
 }
 
-// observeCluster calls no node while every machine answers and none is drained.
+// observeCluster calls no node while every machine answers and no node is moving or catching up.
 func (c *Controller) observeCluster(ctx context.Context, view *machines.View) (observation, error) {
 	state := view.State
 	observed := observation{View: view, silenceByHost: map[string]time.Duration{}}
 	var silentHosts []string
-	needsNodes := len(state.Moves) > 0
+	needsNodes := len(state.Moves)+len(state.Replacements) > 0
 	for _, machine := range state.Cluster.ListMachines() {
 		isSilent := state.HasJoined(machine.Host) && view.Statuses[machine.Host] == nil
 		if isSilent {

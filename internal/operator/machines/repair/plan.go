@@ -41,6 +41,9 @@ func (o observation) buildPlan() *plan {
 		p.planRepair(machine)
 	}
 	if !p.isRepair {
+		p.planReplacements()
+	}
+	if !p.isRepair {
 		p.planMoves()
 	}
 	return p
@@ -77,13 +80,12 @@ func (p *plan) planRepair(dead config.Machine) {
 	for _, node := range nodes {
 		changed, err := p.next.Clone(), p.checkReplaceable(node.ID)
 		if err == nil {
-			err = changed.AssignSuccessor(node.ID, spare)
+			err = changed.ReplaceNode(node.ID, spare)
 		}
 		if err != nil {
 			p.blockMachine(dead.Host, fmt.Errorf("%s is not replaced: %w", node.ID, err))
 			continue
 		}
-		delete(changed.Moves, node.ID.String())
 		p.next, names = changed, append(names, node.ID.String())
 	}
 	if len(names) == 0 {
@@ -143,12 +145,25 @@ func (p *plan) checkReplaceable(id config.NodeID) error {
 	for _, group := range settings.ListGroups() {
 		archive, _ := settings.GetArchiveID(group)
 		if archive == id || group.Role == id.Role && group.Group == id.Group {
-			if err := p.checkHealthyMajority(group); err != nil {
+			if err := p.checkHealthyMajority(group); err != nil && !p.isUnstarted(group) {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isUnstarted reports whether group is being added, and has not started on the majority of replicas that answers.
+func (p *plan) isUnstarted(group config.NodeID) bool {
+	replicas, emptyCount := p.State.Cluster.ListNodes(group.Role, group.Group), 0
+	for _, replica := range replicas {
+		if status := p.nodes[replica.ID]; status.GetAppliedTimeMs() != 0 {
+			return false
+		} else if status != nil {
+			emptyCount++
+		}
+	}
+	return slices.Contains(p.State.UnstartedGroups, group.GetGroupName()) && 2*emptyCount > len(replicas)
 }
 
 // checkHealthyMajority requires that a majority of group serves, and that no replica awaits another.

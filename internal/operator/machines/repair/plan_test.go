@@ -48,6 +48,12 @@ func (o observation) killMachine(host string, silence time.Duration) {
 	}
 }
 
+func (o observation) emptyLedger2() {
+	for _, name := range []string{"ledger-2-1", "ledger-2-2"} {
+		o.nodes[parseID(name)] = &pb.NodeStatus{NotReadyReason: "fenced", AwaitedMemberIds: []uint64{3}}
+	}
+}
+
 func parseID(name string) config.NodeID {
 	id, _ := config.ParseNodeID(name)
 	return id
@@ -90,6 +96,21 @@ func TestRepairOfADeadMachine(t *testing.T) {
 		{
 			name: "awaited replica", change: func(o observation) { o.nodes[parseID("ledger-2-1")].AwaitedMemberIds = []uint64{3} },
 			expectedOnSpare: "ledger-1-3 coordinator-1-3", expectedBlock: "ledger-2-3 is not replaced",
+		},
+		{
+			name: "group that is being added", expectedOnSpare: "ledger-1-3 ledger-2-3 coordinator-1-3",
+			change: func(o observation) { o.emptyLedger2(); o.State.UnstartedGroups = []string{"ledger-2"} },
+		},
+		{
+			name: "group that has lost two disks", change: observation.emptyLedger2,
+			expectedOnSpare: "ledger-1-3 coordinator-1-3", expectedBlock: "ledger-2-3 is not replaced",
+		},
+		{
+			name: "added group that has started", expectedOnSpare: "ledger-1-3 coordinator-1-3", expectedBlock: "ledger-2-3 is not replaced",
+			change: func(o observation) {
+				o.emptyLedger2()
+				o.State.UnstartedGroups, o.nodes[parseID("ledger-2-1")].AppliedTimeMs = []string{"ledger-2"}, 1
+			},
 		},
 		{
 			name: "peer that a move has stopped", expectedOnSpare: "ledger-2-3 coordinator-1-3", expectedBlock: "ledger-1-3 is not replaced",
@@ -222,5 +243,38 @@ func TestLogArchiveLeavesWithTheReplicasWhoseMachineItShares(t *testing.T) {
 	require.NoError(t, o.State.BeginDrain("a1"))
 	if actual, expected := len(o.buildPlan().next.Moves), len(o.State.Cluster.ListNodesOn("a1")); actual != expected {
 		t.Errorf("move_count=%d, expected %d", actual, expected)
+	}
+}
+
+func TestWithdrawalOfASuccessor(t *testing.T) {
+	t.Parallel()
+	id, peerID := parseID("ledger-1-3"), parseID("ledger-1-1")
+	for _, testCase := range []struct {
+		name         string
+		change       func(o observation)
+		expectedHost string
+		isEnded      bool
+	}{
+		{name: "stalled", change: func(observation) {}, expectedHost: "c1"},
+		{name: "ready", change: func(o observation) { o.nodes[id] = &pb.NodeStatus{} }, expectedHost: "c2", isEnded: true},
+		{name: "catching up", change: func(o observation) { o.nodes[id].AwaitsPredecessor = false }, expectedHost: "c2"},
+		{name: "silent", change: func(o observation) { delete(o.nodes, id) }, expectedHost: "c2"},
+		{name: "predecessor is dead", change: func(o observation) { delete(o.Statuses, "c1") }, expectedHost: "c2"},
+		{name: "withdrawn before", change: func(o observation) { o.State.Replacements[id.String()].IsWithdrawn = true }, expectedHost: "c2"},
+		{name: "second successor", expectedHost: "c2", change: func(o observation) {
+			require.NoError(t, o.State.ReplaceNode(peerID, "a2"))
+			o.nodes[peerID] = o.nodes[id]
+		}},
+	} {
+		o := createObservation(t)
+		require.NoError(t, o.State.ReplaceNode(id, "c2"))
+		o.nodes[id] = &pb.NodeStatus{NotReadyReason: "fenced", AwaitsPredecessor: true}
+		testCase.change(o)
+		next := o.buildPlan().next
+		node := next.FindNode(id)
+		if node.GetHost() != testCase.expectedHost || (next.GetReplacement(*node) == nil) != testCase.isEnded {
+			t.Errorf("%s: host=%s and replacement={%v}, expected host=%s and is_ended=%t",
+				testCase.name, node.GetHost(), next.GetReplacement(*node), testCase.expectedHost, testCase.isEnded)
+		}
 	}
 }

@@ -200,6 +200,9 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			Candidacy:       c.describeCandidacy(),
 			ComparedIndex:   comparedIndex,
 			ComparedTermId:  c.findTermID(comparedIndex),
+
+			PredecessorTerm:  c.getPredecessorBound().term,
+			PredecessorIndex: c.getPredecessorBound().index,
 		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {

@@ -109,6 +109,25 @@ func getAnsweredLogState(answer *pb.MemberReport) pb.LogState {
 	return answer.GetLogState()
 }
 
+// getPredecessorBound returns the result of a successor's survey, or the zero value.
+func (c *Core) getPredecessorBound() logPosition {
+	if !c.config.IsUnservedSuccessor || c.fence.isLifted || c.fence.requiredTerm == 0 {
+		return logPosition{}
+	}
+	return c.fence.requiredLog
+}
+
+// getSurveyedLogState counts a successor as verified if a surveyed log has all that its predecessor may have committed.
+// A reboot during the transfer of a large state then stops no group.
+func (c *Core) getSurveyedLogState(log *pb.MemberReport) pb.LogState {
+	bound := logPosition{term: log.GetPredecessorTerm(), index: log.GetPredecessorIndex()}
+	holders := c.selectPeers(func(other *peer) bool { return getRetainedLog(other.answer).coversLog(bound) })
+	if bound.term != 0 && (holders != 0 || c.last.coversLog(bound)) {
+		return pb.LogState_LOG_STATE_VERIFIED
+	}
+	return getAnsweredLogState(log)
+}
+
 // selectSilent returns the peers that have not answered, less those that the operator has declared absent.
 func (c *Core) selectSilent() memberSet {
 	return c.selectPeers(func(other *peer) bool { return other.answer == nil }) &^ c.loss.absent
@@ -124,7 +143,7 @@ func (c *Core) selectReplaced() memberSet {
 	}
 	var byState [pb.LogState_LOG_STATE_REBUILT + 1]memberSet
 	for index, log := range c.listSurveyedLogs() {
-		if state := getAnsweredLogState(log); log != nil && state >= 0 && int(state) < len(byState) {
+		if state := c.getSurveyedLogState(log); log != nil && state >= 0 && int(state) < len(byState) {
 			byState[state] |= selectMember(uint64(index + 1))
 		}
 	}
@@ -140,7 +159,7 @@ func (c *Core) selectReplaced() memberSet {
 func (c *Core) hasHolderOfEveryCommit() bool {
 	var missingCount, incompleteCount, unverifiedCount int
 	for _, log := range c.listSurveyedLogs() {
-		switch state := getAnsweredLogState(log); {
+		switch state := c.getSurveyedLogState(log); {
 		case log == nil || state == pb.LogState_LOG_STATE_REPLACED || state == pb.LogState_LOG_STATE_REBUILT:
 			missingCount++
 		case state == pb.LogState_LOG_STATE_INCOMPLETE:

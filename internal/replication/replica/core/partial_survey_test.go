@@ -362,3 +362,53 @@ func TestSkippedLeaderCommitsNothingWithAForgottenAcknowledgement(t *testing.T) 
 		t.Error("the leader has confirmed a command that the survey of a restarted holder does not cover")
 	}
 }
+
+// replaceWithoutTransfer starts a successor of m that completes its survey and gets no entry, like one that awaits a large snapshot.
+func (g *testGroup) replaceWithoutTransfer(m *testMember, blocked ...*testMember) *testMember {
+	successor := g.replaceMember(m)
+	g.observe = func(message Message) bool {
+		isReceiver := func(receiver *testMember) bool { return receiver.getID() == message.To }
+		return message.Raft.GetType() != raftpb.MsgApp || !isReceiver(successor) && !slices.ContainsFunc(blocked, isReceiver)
+	}
+	g.runFor(3 * time.Second)
+	return successor
+}
+
+func TestRebootDuringASuccessorsTransferStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	for name, rebootedCount := range map[string]int{"one peer reboots": 1, "both peers reboot": 2} {
+		t.Run(name, func(t *testing.T) {
+			g := startRecordingGroup(t)
+			leader, followers := g.getRoles()
+			g.config.HasServedBefore = true
+			successor := g.replaceWithoutTransfer(followers[0])
+			peers := []*testMember{leader, followers[1]}
+			for index := range rebootedCount {
+				peers[index] = g.rebootOnDisk(peers[index], peers[index].disk)
+			}
+			g.runFor(longAbsence)
+			g.expectFenced(successor)
+			g.requireNoError(g.checkCommit(peers...))
+			g.observe = func(Message) bool { return true }
+			g.runFor(2 * time.Second)
+			g.expectServing(2, g.members...)
+		})
+	}
+}
+
+func TestSuccessorsSurveyDoesNotCoverACommitThatNoLogHas(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroup(t)
+	leader, followers := g.getRoles()
+	oldDisk := g.copyDisk(leader)
+	g.commitWithout(followers[1])
+	g.config.HasServedBefore = true
+	successor := g.replaceWithoutTransfer(followers[0], followers[1])
+	rolledBack := g.rebootOnDisk(leader, oldDisk)
+	g.observe = func(Message) bool { return true }
+	g.runFor(longAbsence)
+	g.expectFenced(successor, rolledBack)
+	if err := g.checkCommit(successor, rolledBack, followers[1]); err == nil {
+		t.Fatal("the group commits without a decision")
+	}
+}
