@@ -1,15 +1,24 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
@@ -222,5 +231,72 @@ func TestStopHandsOverLeadership(t *testing.T) {
 	}
 	if ordinal := g.addKey("second"); ordinal != 2 {
 		t.Errorf("ordinal = %d, expected 2", ordinal)
+	}
+}
+
+func TestMemberWithUnreadableLogCatchesUp(t *testing.T) {
+	t.Parallel()
+	var unreadablePath atomic.Value
+	g := startGroup(t, func(config *Config) {
+		config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			// The damaged blocks belong to one file, and a new file of the same name is readable.
+			_, err := os.Stat(filepath.Join(config.Directory, "quarantine"))
+			if operation.Path == unreadablePath.Load() && operation.Kind == errorfs.OpFileRead && err != nil {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+	load := g.startLoad()
+	load.waitForProgress(200)
+	_, followers := g.waitForLeader()
+	damaged := followers[0]
+	g.killMember(damaged)
+	segments, err := filepath.Glob(filepath.Join(damaged.directory, "current", "log", "*.log"))
+	requireNoError(t, err)
+	unreadablePath.Store(segments[0])
+	g.startMember(damaged)
+	g.waitUntilCaughtUp()
+
+	_, err = os.Stat(strings.Replace(segments[0], "current", "quarantine", 1))
+	requireNoError(t, err)
+	g.killMember(followers[1])
+	load.waitForProgress(200)
+	load.finishLoad()
+}
+
+func TestLeaderReadsAFollowersBacklogOutsideItsCore(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const entryCount = 48
+	var readCounts, coreReadCounts [3]atomic.Int64
+	g := startGroup(t, func(config *Config) {
+		memberIndex := config.MemberID - 1
+		config.SnapshotBytes, config.ElectionTimeout = 1<<30, 5*time.Second
+		config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			// A new segment keeps the name under which it was opened.
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".spare") {
+				readCounts[memberIndex].Add(1)
+				if bytes.Contains(debug.Stack(), []byte("driveCore")) {
+					coreReadCounts[memberIndex].Add(1)
+				}
+			}
+			return nil
+		}))
+	})
+	leader, followers := g.waitForLeader()
+	g.killMember(followers[0])
+	incompressible := make([]byte, 1<<20)
+	_, _ = rand.Read(incompressible)
+	for index := range entryCount {
+		g.addKey(fmt.Sprint(index, string(incompressible)))
+	}
+	g.startMember(followers[0])
+	g.waitUntilCaughtUp()
+	leaderIndex := leader.node.config.MemberID - 1
+	readCount, coreReadCount := readCounts[leaderIndex].Load(), coreReadCounts[leaderIndex].Load()
+	// A probe may precede the follower's first response.
+	if readCount < entryCount/2 || coreReadCount > entryCount/8 {
+		t.Errorf("read_count=%d, core_read_count=%d; expected at least %d and at most %d",
+			readCount, coreReadCount, entryCount/2, entryCount/8)
 	}
 }
