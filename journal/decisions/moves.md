@@ -37,6 +37,9 @@ Both left the moves out, so they showed a shortfall that the close would pay.
 | Repeat each ledger's preview with the moved funds | A scan of every debt for each of about 40 rounds. Not built |
 | **Each ledger returns what its own funds leave unpaid, and the gateway runs the rounds** | Chosen. It uses the close's planner and payments, and gave the close's exact unpaid counts and amounts for 600 random debts |
 
+On a tiered day of about 300,000 debts (seed 4129, 14 ledgers, no finder), each member deposited its net debit and one provider a thirtieth of their sum. Without the opt-in, the preview left 99,753 debts unpaid.
+With it, the preview took 2.8 s and left 8,498. The close then took 34 s, and had the same unpaid count and amount on every ledger. Only the split of the payments into cash and set-offs differed.
+
 `BenchmarkMoves` has 40,000 members on 14 ledgers with 349,883 such debts, and took 5.3 s in one run on a busy machine. Above 500,000 debts or 200,000 accounts, a ledger's answer says that it omits its moves.
 
 The advice keeps `deposit`, which needs nobody else, and adds `movable`: the planner's result for that member and the providers alone. Lowering `deposit` would have made it depend on who uses the providers first.
