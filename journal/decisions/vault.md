@@ -45,6 +45,9 @@ At its binding and at each loss, the ledger takes a new incarnation ID. Two atte
 so a ledger that has applied it knows every payout of its earlier incarnations. Until then, and until those are repeated, it moves no money and cannot be resumed; otherwise a member could spend the funds that it had withdrawn.
 While it reads the lost interval it credits every name, because returning the deposit of a forgotten member that had withdrawn it stopped all payouts.
 
+An independent test found a recovery that could not finish: a lost transfer had funded the lost withdrawal, and the suspension refused its repetition. So while the ledger knows of an overpayment, an operator may
+transfer funds and pay debts, with the usual approvals. Letting members do so would let one spend what it had withdrawn. A repeated withdrawal without funds keeps its ID.
+
 ### A copy from before the binding
 
 Such a ledger does not know that it had a vault, and `bind` was refused until it was resumed. It then credited the first 500 events, and a member spent funds whose payout came in a later report.

@@ -63,11 +63,7 @@ func (l *Ledger) moveFunds(source transfer) {
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
-	suspension := l.checkPaymentsAllowed()
-	if suspension != nil && l.isRepeatedPayout(command) {
-		suspension = nil
-	}
-	if rejection := cmp.Or(l.checkNotRetired(), suspension, l.checkCompleted(command.Payer)); rejection != nil {
+	if rejection := cmp.Or(l.checkNotRetired(), l.checkTransferAllowed(command)); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {

@@ -209,3 +209,42 @@ func TestFirstIncarnationEndsOnlyItsOwnSuspension(t *testing.T) {
 		})
 	}
 }
+
+// Bob has withdrawn 60 that alice had paid him, and the ledger has lost both.
+func TestOperatorRepeatsThePaymentsThatFundedALostPayout(t *testing.T) {
+	t.Parallel()
+	for name, entry := range lossEntries {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			olga := f.asOperator("olga")
+			buildTransfer := func(payer, payee string, amount int64, beneficiary string) *pb.TransferCommand {
+				return &pb.TransferCommand{RequestId: f.newRequestID(), Payer: payer, Payee: payee, Amount: amount, Beneficiary: beneficiary}
+			}
+			olga.bindVault("vault", codeSuccess)
+			f.startIncarnation()
+			f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+			f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 10})
+			olga.expectWrite(buildThreshold(40), codeSuccess)
+			f.applyLossEntry(entry)
+			f.applyChainEvent(&pb.ChainEvent{PaidTotal: 60})
+			olga.expectWrite(buildTransfer("alice", "bob", 1, ""), codePaymentsSuspended)
+			f.startIncarnation()
+
+			f.asMember("alice").expectWrite(buildTransfer("alice", "bob", 1, ""), codePaymentsSuspended)
+			olga.expectWrite(buildTransfer("alice", swap.Issuer, 10, "0xcd"), codePaymentsSuspended)
+			unfunded := buildTransfer("bob", swap.Issuer, 30, "0xab")
+			olga.expectWrite(unfunded, codePaymentsSuspended)
+			approval := olga.expectWrite(buildTransfer("alice", "bob", 50, ""), codeApprovalPending).Approval
+			f.asOperator("omar").decideApproval(approval.Id, pb.ApprovalApproved, codeSuccess)
+			olga.expectWrite(unfunded, codeSuccess)
+			f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+			olga.expectWrite(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Operator: "olga"}, codeSuccess)
+			olga.expectWrite(buildTransfer("bob", swap.Issuer, 30, "0xab"), codeSuccess)
+			olga.expectWrite(buildTransfer("alice", "bob", 1, ""), codePaymentsSuspended)
+			f.requestResumption(codeSuccess)
+			f.expectFunds("alice", 40, 0, 0)
+			f.expectFunds("bob", 0, 0, 0)
+		})
+	}
+}

@@ -65,6 +65,12 @@ func (l *Ledger) checkPayoutsKnown() *pb.Error {
 	return nil
 }
 
+// isOperatorRecoveringPayouts reports whether the current actor may move funds between members despite the suspension. A
+// lost payout may have been funded by lost payments, and the ledger cannot resume before it is repeated.
+func (l *Ledger) isOperatorRecoveringPayouts() bool {
+	return l.backing.GetIsIncarnationStarted() && len(l.backing.Overpayments) > 0 && l.actor.IsOperator()
+}
+
 // isRepeatedPayout reports whether command is a withdrawal that the vault has already paid.
 func (l *Ledger) isRepeatedPayout(command *pb.TransferCommand) bool {
 	payout := l.payouts.all.FindItem(strings.ToLower(command.Beneficiary))

@@ -13,7 +13,11 @@ import (
 // obligation. Only an operator may do so for a suspended debtor. A hold, a later
 // value date or a pause prevents netting, not payment.
 func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResult {
-	if rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Debtor)); rejection != nil {
+	suspension := l.checkPaymentsAllowed()
+	if l.isOperatorRecoveringPayouts() {
+		suspension = nil
+	}
+	if rejection := cmp.Or(suspension, l.checkCompleted(command.Debtor)); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {

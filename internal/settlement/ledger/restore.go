@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,6 +19,21 @@ func markRestoredDays(days *pb.DayState) {
 		day.IsReapplied = day.IsReapplied || day.Phase < pb.DayFenced
 		day.HasEndedReapplication = false
 	}
+}
+
+// checkTransferAllowed is checkPaymentsAllowed and checkCompleted, except for the transfers that repeat and fund lost payouts.
+func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerResult {
+	isRepeatedPayout := l.paymentsSuspended && l.isRepeatedPayout(command)
+	switch {
+	case isRepeatedPayout && l.checkFreeFunds(l.accounts.FindNumber(command.Payer), command.Payer, command.Amount) != nil:
+		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+			"payer=%q lacks amount=%d on ledger=%d; an operator must first repeat the lost payments to it", command.Payer, command.Amount, l.config.ID)
+	case l.isOperatorRecoveringPayouts() && (isRepeatedPayout || command.Payee != swap.Issuer):
+		return nil
+	case isRepeatedPayout:
+		return l.checkCompleted(command.Payer)
+	}
+	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer))
 }
 
 // checkPaymentsAllowed returns a rejection while payments are suspended. That

@@ -112,6 +112,9 @@ func (l *Ledger) applyOnce(
 	if rejection := command.Rejection; rejection != nil && l.version >= machine.VersionStoredRejections {
 		command.Rejection = nil
 		execute = func() *pb.LedgerResult {
+			if rejection == errApprovalNeeded && l.isOperatorRecoveringPayouts() {
+				return &pb.LedgerResult{Error: rejection}
+			}
 			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})
 		}
 	}
