@@ -110,7 +110,10 @@ func (n *Node) runWrites() {
 
 func (n *Node) persistWrites(writes []core.Write) error {
 	if staged := writes[0].Snapshot; staged != nil {
-		if !n.withApplier(func() error { return n.applier.Install(staged) }) {
+		if !n.withApplier(func() error {
+			n.pacer.resetProgress()
+			return n.applier.Install(staged)
+		}) {
 			return errStopped
 		}
 		n.metrics.countSnapshot("installed")
@@ -145,7 +148,6 @@ func (n *Node) withApplier(action func() error) bool {
 const reportInterval = 5 * time.Millisecond
 
 func (n *Node) runTasks() {
-	pacer := &snapshotPacer{windowStart: time.Now()}
 	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
 		for len(backlog) > 0 {
 			n.stages.takenTaskCount.Store(int64(len(backlog)))
@@ -155,13 +157,11 @@ func (n *Node) runTasks() {
 				if next := count + 1; next < len(backlog) && backlog[next].IsWorthDecodingAhead() {
 					go backlog[next].DecodeAhead()
 				}
-				position = n.runTask(backlog[count], pacer)
+				position = n.runTask(backlog[count])
 			}
 			n.stages.takenTaskCount.Add(int64(-count))
 			n.stages.apply.FinishStep(startedAt)
-			applyTime := time.Since(startedAt)
-			pacer.applyTime += applyTime
-			n.metrics.applySeconds.Add(applyTime.Seconds())
+			n.metrics.applySeconds.Add(time.Since(startedAt).Seconds())
 			n.driveCore(func(now core.Instant) { n.core.FinishTasks(now, backlog[:count], position) })
 			// The rest of a long backlog would keep the applied entries in memory.
 			clear(backlog[:count])
@@ -170,9 +170,10 @@ func (n *Node) runTasks() {
 	}
 }
 
-func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Position) {
+func (n *Node) runTask(task core.Task) (position core.Position) {
 	complete := task.Fail
 	n.withApplier(func() (err error) {
+		startedAt := time.Now()
 		complete, err = n.applier.Run(task)
 		position = n.applier.GetPosition()
 		// A reply reads the time first, and so never has it with an earlier term.
@@ -182,7 +183,10 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 		if count := len(position.TermStarts); count > 0 {
 			n.termStart.Store(&position.TermStarts[count-1])
 		}
-		if logBytes, dueBytes := n.applier.GetSnapshotProgress(); pacer.admitSnapshot(time.Now(), logBytes, dueBytes) {
+		var progress snapshotProgress
+		progress.logBytes, progress.dueBytes = n.applier.GetSnapshotProgress()
+		progress.writtenBytes, progress.stateFileBytes = n.store.GetWriteVolume()
+		if n.pacer.observeTask(startedAt, time.Now(), progress); n.pacer.isAdmitted {
 			wait.NotifyWaiter(n.snapshotDue)
 		}
 		return err
@@ -202,7 +206,7 @@ func (n *Node) runSnapshots() {
 	}
 }
 
-// takeSnapshot writes a snapshot if one is due or isForced is set, and compacts
+// takeSnapshot writes a snapshot if the pacer has admitted one or isForced is set, and compacts
 // the log. A failure stops the member.
 func (n *Node) takeSnapshot(isForced bool) {
 	n.snapshotMutex.Lock()
@@ -211,20 +215,22 @@ func (n *Node) takeSnapshot(isForced bool) {
 	var commit func() error
 	n.withApplier(func() error {
 		previousIndex = n.store.GetSnapshotMetadata().GetIndex()
-		if (isForced && n.applier.CanSnapshot() || n.applier.IsSnapshotDue()) &&
-			n.applier.GetPosition().Index > previousIndex {
+		if (isForced || n.pacer.isAdmitted) && n.applier.CanSnapshot() && n.applier.GetPosition().Index > previousIndex {
 			commit = n.applier.BeginSnapshot()
+			n.pacer.resetProgress()
 		}
 		return nil
 	})
 	if commit == nil {
 		return
 	}
-	defer n.stages.snapshot.FinishStep(time.Now())
+	startedAt := time.Now()
+	defer n.stages.snapshot.FinishStep(startedAt)
 	if err := commit(); err != nil {
 		n.cancel(fmt.Errorf("write snapshot: %w", err))
 		return
 	}
+	n.WithState(func() { n.pacer.snapshotTime = time.Since(startedAt) })
 	n.metrics.countSnapshot("taken")
 	var index uint64
 	n.driveCore(func(now core.Instant) { index = n.core.GetCompactionIndex(now, previousIndex) })

@@ -48,6 +48,7 @@ type Node struct {
 	snapshotMutex sync.Mutex
 	stateMutex    sync.Mutex
 	applier       *core.Applier
+	pacer         snapshotPacer
 
 	coreMutex sync.Mutex
 	core      *core.Core
@@ -100,6 +101,7 @@ func Start(config Config) (*Node, error) {
 		config:            config,
 		startedAt:         time.Now(),
 		machineStart:      readMachineClocks(),
+		pacer:             snapshotPacer{windowStart: time.Now()},
 		done:              make(chan struct{}),
 		leadership:        &pb.GroupLeadership{},
 		leadershipChanged: make(chan struct{}),

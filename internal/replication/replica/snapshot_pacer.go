@@ -13,26 +13,60 @@ const (
 	logRateWindow = 3 * time.Second
 )
 
-// snapshotPacer decides when a snapshot that is due begins. The goroutine that applies entries owns it.
+// The log's size says little about its replay: a forward-dated post or a release takes few bytes and much time. A
+// snapshot therefore also begins before it is due, once a replay would take targetReplayTime, if it costs little.
+// See journal/decisions/restart-time.md.
+const (
+	targetReplayTime = 3 * time.Second
+	// The replay must take replayTimePerSnapshotTime times as long as the last snapshot did.
+	replayTimePerSnapshotTime = 2
+	// While the log grows fast, the store must have written writtenBytesPerStateByte times the size of the state's file.
+	writtenBytesPerStateByte = 8
+)
+
+// snapshotProgress describes a replica after an entry.
+type snapshotProgress struct {
+	// logBytes and dueBytes are the results of core.Applier.GetSnapshotProgress.
+	logBytes, dueBytes int64
+	// writtenBytes and stateFileBytes are the results of storage.Store.GetWriteVolume.
+	writtenBytes, stateFileBytes int64
+}
+
+// snapshotPacer decides when a snapshot begins. Node.stateMutex guards it.
 type snapshotPacer struct {
-	// applyTime has been spent on the logBytes since the last snapshot.
-	applyTime time.Duration
-	logBytes  int64
+	// isAdmitted is true if a snapshot should begin.
+	isAdmitted bool
+	// applyTime has been spent since the last snapshot, at which the store had written initialWrittenBytes.
+	applyTime           time.Duration
+	initialWrittenBytes int64
+	last                snapshotProgress
+	// snapshotTime is the duration of the last snapshot.
+	snapshotTime time.Duration
 	// The log has grown by windowBytes since windowStart. isLogFast describes the preceding window.
 	windowStart time.Time
 	windowBytes int64
 	isLogFast   bool
 }
 
-// admitSnapshot follows each entry, with the results of core.Applier.GetSnapshotProgress.
-func (p *snapshotPacer) admitSnapshot(now time.Time, logBytes, dueBytes int64) bool {
-	if logBytes < p.logBytes {
-		p.applyTime, p.logBytes = 0, 0
-	}
-	p.windowBytes, p.logBytes = p.windowBytes+logBytes-p.logBytes, logBytes
+// resetProgress follows the capture or the installation of a snapshot.
+func (p *snapshotPacer) resetProgress() {
+	p.isAdmitted, p.applyTime, p.initialWrittenBytes, p.last.logBytes = false, 0, p.last.writtenBytes, 0
+}
+
+// observeTask sets isAdmitted after a task of the applier that ran from startedAt to now.
+func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotProgress) {
+	p.applyTime += now.Sub(startedAt)
+	p.windowBytes, p.last = p.windowBytes+progress.logBytes-p.last.logBytes, progress
 	if elapsed := now.Sub(p.windowStart); elapsed >= logRateWindow {
 		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds()
 		p.windowStart, p.windowBytes = now, 0
 	}
-	return logBytes >= dueBytes && (!p.isLogFast || logBytes >= maxDeferralFactor*dueBytes || p.applyTime >= maxReplayTime)
+	isDue := progress.logBytes >= progress.dueBytes
+	isReplayLong := p.applyTime >= max(targetReplayTime, replayTimePerSnapshotTime*p.snapshotTime)
+	if !p.isLogFast {
+		p.isAdmitted = isDue || isReplayLong
+		return
+	}
+	p.isAdmitted = progress.logBytes >= maxDeferralFactor*progress.dueBytes || isDue && p.applyTime >= maxReplayTime ||
+		isReplayLong && progress.writtenBytes-p.initialWrittenBytes >= writtenBytesPerStateByte*progress.stateFileBytes
 }

@@ -5,34 +5,41 @@ import (
 	"time"
 )
 
-func TestSnapshotWaitsOnlyWhileTheLogGrowsFast(t *testing.T) {
+func TestSnapshotFollowsTheLogAndTheReplayTime(t *testing.T) {
 	t.Parallel()
-	const dueMiB = 40
+	const dueMiB, stateFileMiB = 40, 10
 	for name, testCase := range map[string]struct {
-		// The log grows by fastMiB in each of the first fastSeconds, and then by 1 MiB.
-		fastMiB, fastSeconds, expectedSeconds int
-		applyShare                            float64
+		// The log grows by fastMiB in each of the first fastSeconds, and then by 1 MiB. The store writes writtenMiB a second.
+		fastMiB, fastSeconds, writtenMiB, snapshotSeconds, expectedSeconds int
+		applyShare                                                         float64
 	}{
-		"slow log":       {expectedSeconds: dueMiB},
-		"fast log":       {fastMiB: 4, fastSeconds: 1000, expectedSeconds: maxDeferralFactor * dueMiB / 4},
-		"end of a burst": {fastMiB: 4, fastSeconds: 15, expectedSeconds: 18},
-		"long replay":    {fastMiB: 2, fastSeconds: 1000, applyShare: 0.75, expectedSeconds: 40},
+		"slow log":                        {expectedSeconds: dueMiB},
+		"fast log":                        {fastMiB: 4, fastSeconds: 1000, expectedSeconds: maxDeferralFactor * dueMiB / 4},
+		"end of a burst":                  {fastMiB: 4, fastSeconds: 15, expectedSeconds: 18},
+		"long replay":                     {fastMiB: 2, fastSeconds: 1000, applyShare: 0.75, expectedSeconds: 40},
+		"long replay of a slow log":       {applyShare: 0.5, expectedSeconds: 6},
+		"the same with a slow snapshot":   {applyShare: 0.5, snapshotSeconds: 5, expectedSeconds: 20},
+		"long replay of much history":     {fastMiB: 2, fastSeconds: 1000, writtenMiB: 100, applyShare: 0.75, expectedSeconds: 4},
+		"long replay of moderate history": {fastMiB: 2, fastSeconds: 1000, writtenMiB: 5, applyShare: 0.75, expectedSeconds: 16},
+		"short replay of much history":    {fastMiB: 4, fastSeconds: 1000, writtenMiB: 100, expectedSeconds: maxDeferralFactor * dueMiB / 4},
 	} {
 		now := time.Unix(0, 0)
-		pacer := &snapshotPacer{windowStart: now}
+		pacer := &snapshotPacer{windowStart: now, snapshotTime: time.Duration(testCase.snapshotSeconds) * time.Second}
+		progress := snapshotProgress{dueBytes: dueMiB << 20, stateFileBytes: stateFileMiB << 20}
 		for snapshotIndex := range 2 {
 			seconds := 0
-			for logMiB, isAdmitted := 0, false; !isAdmitted; seconds++ {
-				if logMiB++; seconds < testCase.fastSeconds {
-					logMiB += testCase.fastMiB - 1
+			for progress.logBytes = 0; !pacer.isAdmitted; seconds++ {
+				if progress.logBytes += 1 << 20; seconds < testCase.fastSeconds {
+					progress.logBytes += int64(testCase.fastMiB-1) << 20
 				}
+				progress.writtenBytes += int64(testCase.writtenMiB) << 20
 				now = now.Add(time.Second)
-				isAdmitted = pacer.admitSnapshot(now, int64(logMiB)<<20, dueMiB<<20)
-				pacer.applyTime += time.Duration(testCase.applyShare * float64(time.Second))
+				pacer.observeTask(now.Add(-time.Duration(testCase.applyShare*float64(time.Second))), now, progress)
 			}
 			if difference := seconds - testCase.expectedSeconds; difference < 0 || difference > 1 {
 				t.Errorf("%s: snapshot_index=%d began after %d s, expected %d", name, snapshotIndex, seconds, testCase.expectedSeconds)
 			}
+			pacer.resetProgress()
 		}
 	}
 }

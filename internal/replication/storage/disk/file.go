@@ -96,6 +96,7 @@ func ReleaseAll(files []*File) {
 func (f *File) Append(frames []byte) error {
 	defer f.meter.FinishStep(time.Now())
 	f.meter.AddWrittenBytes(int64(len(frames)))
+	f.set.writtenBytes.Add(int64(len(frames)))
 	if _, err := f.handle.Write(frames); err != nil {
 		return fmt.Errorf("append to %s: %w", f.GetPath(), err)
 	}

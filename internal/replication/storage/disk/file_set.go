@@ -23,6 +23,8 @@ type FileSet struct {
 	isRemovalDisabled atomic.Bool
 	// meters maps the name of a stage to its *stage.Meter.
 	meters sync.Map
+	// writtenBytes is the total of the meters.
+	writtenBytes atomic.Int64
 }
 
 func formatFileName(number uint64) string {

@@ -22,3 +22,6 @@ func (s *FileSet) ListStages() (loads []stage.Load) {
 	}
 	return loads
 }
+
+// GetWrittenBytes returns the size of all appends since OpenFileSet.
+func (s *FileSet) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
