@@ -219,6 +219,41 @@ func TestReleaseFollowsTimeAndRequestsInPostingOrder(t *testing.T) {
 	}
 }
 
+// The order keeps the entries of closed obligations for a time, and other obligations reuse their records.
+func TestListFollowsReleasedObligationsWhileMostOfThemClose(t *testing.T) {
+	t.Parallel()
+	const count, closedPerEntry = 2000, 90
+	f := newFixture(t)
+	f.postDated(count, 1)
+	f.postDated(count, 2)
+	f.advanceTo(swap.DayMS)
+	f.applyEntry(buildReleaseRequest(count))
+	query := &pb.ObligationsQuery{State: pb.ObligationState_OBLIGATION_STATE_OPEN, Limit: 1000}
+	listIDs := func() (ids []string) {
+		query.PageToken = nil
+		for _, listed := range f.readAllPages(wrapObligationsQuery(query)).Obligations {
+			ids = append(ids, listed.Id)
+		}
+		return ids
+	}
+	expectedIDs, random := listIDs(), rand.New(rand.NewPCG(1, 2))
+	for step := 0; len(expectedIDs) > closedPerEntry; step++ {
+		var cancellations []any
+		for range closedPerEntry {
+			index := random.IntN(len(expectedIDs))
+			id := expectedIDs[index]
+			cancellations = append(cancellations, &pb.CancelObligationCommand{RequestId: id, Debtor: "alice", Id: id})
+			expectedIDs = slices.Delete(expectedIDs, index, index+1)
+		}
+		if f.applyEntry(buildRequest(cancellations)); step == count/closedPerEntry {
+			f.advanceTo(2 * swap.DayMS)
+		}
+		if actualIDs := listIDs(); !slices.Equal(actualIDs, expectedIDs) {
+			t.Fatalf("step=%d: the list has obligation_count=%d, expected the %d open ones in order", step, len(actualIDs), len(expectedIDs))
+		}
+	}
+}
+
 func TestListKeepsEachObligationOnceWhileItMovesToAndFromDisk(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

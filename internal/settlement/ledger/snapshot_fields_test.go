@@ -37,7 +37,7 @@ var unstoredFields = []string{
 	"Account.HasQueue", "Account.hasCashReserve", "Table.areSettingsShared", "Table.index", "Table.counterpartyLists", "dueIndex.queues",
 	// It is stored as part of closePayments.pending.
 	"dueIndex.changedDebtors",
-	"dueIndex.coveredDebtors", "Obligation.isUrgent", "obligationTable.deadlineTimers",
+	"dueIndex.coveredDebtors", "obligationTable.deadlineTimers",
 	"obligationTable.hasLargeWindows", "obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
@@ -45,7 +45,8 @@ var unstoredFields = []string{
 	"withdrawalTable.total", "withdrawalTable.counts",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
-	"Obligation.isReloaded", "obligationTable.reloadedOrder", "Table.count", "Table.maxDebtCount",
+	"obligationTable.reloadedOrder", "obligationTable.reloadedCount", "obligationTable.compactedSequence",
+	"Table.count", "Table.maxDebtCount",
 	"Table.totals", "totals.overdueLegCount",
 	"cashLegState.automaticCount", "cashLegState.alwaysCount",
 	// cash_leg_test.go restarts a ledger that has trades.

@@ -25,8 +25,11 @@ type obligationTable struct {
 	// order is ascending, apart from gap. Up to about half of its entries are of closed obligations.
 	order compact.SharedArray[orderEntry]
 	gap   orderGap
-	// reloadedOrder has exactly the obligations that have returned from disk, whose sequences are not the latest. It may be nil.
-	reloadedOrder *btree.BTreeG[orderEntry]
+	// reloadedOrder is the order of the reloadedCount obligations that have returned from disk, whose sequences are not
+	// the latest. It is nil without one. Its compaction continues at compactedSequence, which is 0 between two of them.
+	reloadedOrder     *btree.BTreeG[orderEntry]
+	reloadedCount     int
+	compactedSequence uint64
 	// dueTimers has a timer for each obligation with FlagNotDue, and others that are outdated.
 	dueTimers timers.Heap
 	// deadlineTimers has a timer for each obligation that has yet to miss its deadline, and others that are outdated.
@@ -69,6 +72,7 @@ func (t *obligationTable) addOrderEntry(added orderEntry, isReloaded bool) {
 		t.reloadedOrder = btree.NewG(orderTreeDegree, func(left, right orderEntry) bool { return left.sequence < right.sequence })
 	}
 	t.reloadedOrder.ReplaceOrInsert(added)
+	t.reloadedCount++
 }
 
 func hashObligation(debtor int32, id string) uint64 {
@@ -111,5 +115,36 @@ func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Pref
 	if t.gap.end == t.order.GetLength() {
 		t.order.Truncate(t.gap.start)
 		t.gap = orderGap{}
+	}
+}
+
+// compactReloadedOrder follows the removal of removedCount reloaded obligations. Deleting each one's entry at once would
+// miss the cache at every level of the tree.
+func (t *obligationTable) compactReloadedOrder(removedCount int, prefetcher *compact.Prefetcher) {
+	if t.reloadedCount -= removedCount; t.reloadedCount == 0 {
+		t.reloadedOrder, t.compactedSequence = nil, 0
+		return
+	}
+	for stepCount := orderStepsPerClosing * removedCount; stepCount > 0; stepCount -= prefetchBatchSize {
+		if t.compactedSequence == 0 && t.reloadedOrder.Len() <= 2*t.reloadedCount {
+			return
+		}
+		batch, first := make([]orderEntry, 0, prefetchBatchSize), orderEntry{sequence: t.compactedSequence}
+		t.compactedSequence = 0
+		t.reloadedOrder.AscendGreaterOrEqual(first, func(entry orderEntry) bool {
+			if len(batch) == prefetchBatchSize {
+				t.compactedSequence = entry.sequence
+				return false
+			}
+			compact.Prefetch(prefetcher, t.records.Get(entry.index))
+			batch = append(batch, entry)
+			return true
+		})
+		prefetcher.Flush()
+		for _, entry := range batch {
+			if !t.records.Get(entry.index).hasOrderEntry(entry.sequence, true) {
+				t.reloadedOrder.Delete(entry)
+			}
+		}
 	}
 }

@@ -172,6 +172,7 @@ func (d *Partition) RemoveClosedObligations() {
 		return
 	}
 	d.prefetcher.Flush()
+	reloadedCount := 0
 	for _, closed := range t.closed {
 		if d.probing.isActive {
 			// History's screen of a later post does not cover this entry.
@@ -181,7 +182,7 @@ func (d *Partition) RemoveClosedObligations() {
 		removed := t.records.Get(closed.index)
 		d.getDebtor(removed.debtor).debtCount--
 		if removed.HasFlag(flagReloaded) {
-			t.reloadedOrder.Delete(orderEntry{sequence: removed.sequence})
+			reloadedCount++
 		}
 		t.texts.Remove(removed.text)
 		t.records.Remove(closed.index)
@@ -190,5 +191,6 @@ func (d *Partition) RemoveClosedObligations() {
 	if t.gap.end > 0 || int(t.order.GetLength()) > 2*t.openCount {
 		t.compactOrder(int32(orderStepsPerClosing*len(t.closed)), d.prefetcher)
 	}
+	t.compactReloadedOrder(reloadedCount, d.prefetcher)
 	t.closed = t.closed[:0]
 }

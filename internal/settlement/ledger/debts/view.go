@@ -65,7 +65,7 @@ func (t *Table) CaptureView() (view View) {
 			records: source.records.Capture(), texts: source.texts.Capture(), order: source.order.Capture(),
 			gap: source.gap,
 		}
-		if source.reloadedOrder != nil && source.reloadedOrder.Len() > 0 {
+		if source.reloadedOrder != nil {
 			view[number].reloadedOrder = source.reloadedOrder.Clone()
 		}
 	}
