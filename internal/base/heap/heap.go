@@ -14,8 +14,12 @@ const (
 	limitedGrowthPercent = 20
 	// A small heap may grow by what the process allocates in collectionInterval,
 	// within these limits. It would otherwise be collected many times a second under load.
-	collectionInterval                 = 6 * time.Second
+	collectionInterval                 = 2 * time.Second
 	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
+	// Under a light load, that many collections would still be 5% of the CPU time. Up to maxLightHeadroomBytes, the heap
+	// may therefore grow for lightCollectionInterval. See journal/decisions/peak-memory.md.
+	lightCollectionInterval = 6 * time.Second
+	maxLightHeadroomBytes   = 16 << 20
 	// A costly collection raises the upper limit. A busy shard leader or gateway scans 40 to 80 MiB.
 	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20
 	// A process that allocates little, such as a gateway of idle members, collects this often instead of doubling its heap.
@@ -88,7 +92,8 @@ func (p *Pacer) Adjust() {
 func computeGrowthPercent(liveBytes, scannedBytes, allocatedBytesPerSecond float64) int {
 	scannedBytes = min(scannedBytes, liveBytes)
 	limitBytes := max(maxHeadroomBytes, min(headroomPerScannedByte*scannedBytes, maxScannedHeadroomBytes))
-	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), minHeadroomBytes), limitBytes)
+	lightBytes := min(allocatedBytesPerSecond*lightCollectionInterval.Seconds(), maxLightHeadroomBytes)
+	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), lightBytes, minHeadroomBytes), limitBytes)
 	headroomBytes = max(headroomBytes, min(scannedBytes, allocatedBytesPerSecond*idleCollectionInterval.Seconds()))
 	return max(int(100*headroomBytes/max(liveBytes, minBaseBytes)), limitedGrowthPercent)
 }

@@ -16,7 +16,9 @@ func TestGrowthFollowsCollectionCost(t *testing.T) {
 	}{
 		{name: "before the first collection", expectedPercent: 100},
 		{name: "idle", liveBytes: 8 * mib, scannedBytes: 2 * mib, bytesPerSecond: 1000, expectedPercent: 50},
-		{name: "small heap under load", liveBytes: 8 * mib, bytesPerSecond: 4 * mib, expectedPercent: 300},
+		{name: "small heap under light load", liveBytes: 8 * mib, bytesPerSecond: 2 * mib, expectedPercent: 150},
+		{name: "maximum headroom of a light load", liveBytes: 8 * mib, bytesPerSecond: 4 * mib, expectedPercent: 200},
+		{name: "small heap under load", liveBytes: 8 * mib, bytesPerSecond: 16 * mib, expectedPercent: 400},
 		{name: "maximum headroom", liveBytes: 8 * mib, bytesPerSecond: 900 * mib, expectedPercent: 1200},
 		{
 			name: "costly collection", liveBytes: 100 * mib, scannedBytes: 50 * mib, bytesPerSecond: 900 * mib,
