@@ -18,6 +18,8 @@ const (
 	// minIDRunDivisor makes a run count as at least 16,384 IDs. Each
 	// snapshot flushes a small run, and every run adds to the cost of a miss.
 	minIDRunDivisor = 32
+	// A new memtable reserves at most an eighth of its capacity, which it would otherwise keep long after a burst.
+	initialIDMemtableDivisor = 8
 	// idBacklogRunCount is more than the merges leave if they keep up with the flushes.
 	idBacklogRunCount = 40
 )
@@ -26,9 +28,7 @@ const (
 func (h *History) startIDFlush(checkpoint *Checkpoint) *worker {
 	ids := &h.ids
 	frozen, horizonMS := h.getActiveIDMemtable(), h.entry.idHorizonMS
-	// A checkpoint cuts one memtable short, which says little about the next.
-	expectedCount := max(len(frozen.entries), ids.lastFlushedCount)
-	ids.lastFlushedCount = len(frozen.entries)
+	expectedCount := min(len(frozen.entries), h.getIDMemtableCapacity()/initialIDMemtableDivisor)
 	replacement := &idMemtable{entries: make([]idEntry, 0, expectedCount+maxPendingIDs)}
 	replacement.index.Reserve(expectedCount)
 	h.mutex.Lock()

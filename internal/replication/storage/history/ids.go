@@ -17,13 +17,11 @@ const maxPendingIDs = 64
 // idStore holds the used IDs, which outlive the keys and the records. It is a
 // second log-structured merge tree, with fixed-width entries (journal/decisions/used-ids.md).
 type idStore struct {
-	// These four fields belong to the applying goroutine. History.mutex guards the others.
+	// These three fields belong to the applying goroutine. History.mutex guards the others.
 	lastFlush  *worker
 	prefetcher compact.Prefetcher
 	// pending holds the latest puts, which are inserted together so that their cache misses overlap.
 	pending []idEntry
-	// lastFlushedCount is the size of the last memtable that was replaced.
-	lastFlushedCount int
 	// memtables and runs are ordered from the oldest to the newest. The last
 	// memtable takes the writes; the others are being flushed.
 	memtables []*idMemtable
@@ -99,6 +97,10 @@ func (h *History) insertPendingIDs() {
 	}
 	h.mutex.Lock()
 	active := ids.memtables[len(ids.memtables)-1]
+	if count := len(active.entries); count+len(pending) > cap(active.entries) {
+		// The small steps of append would copy each entry four times.
+		active.entries = append(make([]idEntry, 0, min(2*count, h.getIDMemtableCapacity())+maxPendingIDs), active.entries...)
+	}
 	for index := range pending {
 		active.index.Prefetch(&ids.prefetcher, pending[index].key.getHash())
 	}
