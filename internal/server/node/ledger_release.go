@@ -16,8 +16,9 @@ const (
 	releaseInterval = 50 * time.Millisecond
 	// idleReleaseInterval applies while nothing awaits its release.
 	idleReleaseInterval = 500 * time.Millisecond
-	// maxReleaseBusyShare of the apply loop's time leaves its queue short, also on a slower follower.
-	maxReleaseBusyShare = 0.6
+	// maxReleaseBusyShare of the apply loop's time leaves its queue short. It exceeds workerStartShare, so that the legs
+	// of the released debts get the workers.
+	maxReleaseBusyShare = 0.9
 	// releaseIncreaseCount is added to the size of a request in each interval below that share.
 	releaseIncreaseCount = 1000
 	// maxUnansweredReleaseCount requests cover a commit of 400 ms.

@@ -15,9 +15,9 @@ func TestReleaseTakesTheSpareTimeOfTheApplyLoop(t *testing.T) {
 		minCount, maxCount int
 	}{
 		{0, time.Microsecond, ledger.MaxReleaseCount, ledger.MaxReleaseCount},
-		{0.2, 2 * time.Microsecond, 7000, 11_000},
-		{0, 20 * time.Microsecond, 1000, 2500},
-		{0.9, time.Microsecond, 0, 0},
+		{0.2, 2 * time.Microsecond, 13_000, 18_500},
+		{0, 20 * time.Microsecond, 1500, 3500},
+		{0.95, time.Microsecond, 0, 0},
 	} {
 		var pacer releasePacer
 		var now, busyTime time.Duration
