@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sort"
+	"unsafe"
 
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -50,7 +51,10 @@ func loadRowRun(file *disk.File, stored *pb.StoredRowRun) (*rowRun, error) {
 	if err := file.CheckFormat(rowRunFormat); err != nil {
 		return nil, err
 	}
-	frames, err := file.ReadRange(nil, stored.IndexOffset, file.GetSize())
+	// The index has hundreds of megabytes, so it is decoded in the memory into which it is read.
+	words := make([]uint64, max(file.GetSize()-max(stored.IndexOffset, 0), 0)/wordBytes+1)
+	buffer := unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), wordBytes*len(words))
+	frames, err := file.ReadRange(buffer, stored.IndexOffset, file.GetSize())
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +62,7 @@ func loadRowRun(file *disk.File, stored *pb.StoredRowRun) (*rowRun, error) {
 	if err != nil {
 		return nil, file.WrapError(err)
 	}
-	words, fenceEnd := make([]uint64, len(encoded)/8), fenceWordCount*int(stored.BlockCount)
+	words, fenceEnd := words[:len(encoded)/wordBytes], fenceWordCount*int(stored.BlockCount)
 	if _, err := binary.Decode(encoded, binary.LittleEndian, words); err != nil || len(words)-fenceEnd < filterBlockWords {
 		return nil, disk.NewDecodingError("%s has block_count=%d and index_word_count=%d",
 			file.GetPath(), stored.BlockCount, len(words))
