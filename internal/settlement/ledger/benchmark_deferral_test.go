@@ -15,8 +15,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// BenchmarkDeferral posts b.N entries of invoices with two value dates, and then releases them. It reports the applying
-// thread's processor time for each invoice.
+// BenchmarkDeferral posts b.N entries of invoices with two value dates, repeats the first entry, and then releases them.
+// It reports the applying thread's processor time for each post and release, and the elapsed time for each repetition.
 func BenchmarkDeferral(b *testing.B) {
 	const invoicesPerEntry, memberCount = 10_000, 200_000
 	store, err := storage.Open(storage.Options{Directory: b.TempDir()})
@@ -33,6 +33,7 @@ func BenchmarkDeferral(b *testing.B) {
 		})
 	}
 	var postTime, releaseTime time.Duration
+	var firstRequest machine.Request
 	posts, count := make([]any, invoicesPerEntry), 0
 	for b.Loop() {
 		for index := range posts {
@@ -43,8 +44,13 @@ func BenchmarkDeferral(b *testing.B) {
 				Reference: fmt.Sprintf("PO %012d", random.Int64N(1e12)),
 			}, count+1
 		}
-		postTime += applyRequest(buildRequest(posts))
+		if postTime += applyRequest(buildRequest(posts)); count == invoicesPerEntry {
+			firstRequest = buildRequest(posts)
+		}
 	}
+	repeatedAt := time.Now()
+	applyRequest(firstRequest)
+	b.ReportMetric(float64(time.Since(repeatedAt).Nanoseconds())/invoicesPerEntry, "ns/repetition")
 	for entry.TimeMS = 2 * swap.DayMS; state.GetStatus().DeferredObligationCount > 0; {
 		releaseTime += applyRequest(buildReleaseRequest(ledger.MaxReleaseCount))
 	}

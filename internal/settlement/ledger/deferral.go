@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -28,6 +30,8 @@ const (
 	minDeferralCount = 256
 	// maxReleasedCount obligations in memory suspend the release, which leaves capacity for posts that are due.
 	maxReleasedCount = maxOpenObligations / 10 * 9
+	// From minConcurrentReadCount look-ups in a chunk of posts on, each readsPerGoroutine of them get a goroutine.
+	minConcurrentReadCount, readsPerGoroutine = 64, 16
 )
 
 // AttachRows implements machine.RowUser.
@@ -125,7 +129,40 @@ func (l *Ledger) findDeferredPost(write *preparedWrite, debtor int32) *deferred.
 	if write.isNotDeferred {
 		return nil
 	}
+	// Until an entry's end, the deferred obligations change only by a removal.
+	if write.stored != nil && write.storedCount == l.deferred.GetCount() {
+		return write.stored
+	}
 	return l.findDeferred(debtor, write.Key)
+}
+
+// readRepeatedPosts sets preparedWrite.stored if many of writes may repeat deferred obligations, as those of a file that
+// is imported again do. Each takes two reads from disk, which would otherwise follow each other. It changes no result.
+func (l *Ledger) readRepeatedPosts(writes []preparedWrite) {
+	if l.deferred.GetCount() == 0 {
+		return
+	}
+	var selected []*preparedWrite
+	for index := range writes {
+		if write := &writes[index]; !write.isNotDeferred && write.Command == nil {
+			selected = append(selected, write)
+		}
+	}
+	if len(selected) < minConcurrentReadCount {
+		return
+	}
+	reader, storedCount := l.deferred.GetReader(), l.deferred.GetCount()
+	var reading sync.WaitGroup
+	for group := range slices.Chunk(selected, readsPerGoroutine) {
+		reading.Go(func() {
+			for _, write := range group {
+				// After an error, findDeferred repeats the read.
+				write.stored, _ = reader.FindObligation(write.Key)
+				write.storedCount = storedCount
+			}
+		})
+	}
+	reading.Wait()
 }
 
 // screenDeferredPosts sets isNotDeferred, which holds until the entry's end. It may run on a worker.
@@ -141,7 +178,7 @@ func (p *preparer) screenDeferredPosts(writes []preparedWrite) {
 	}
 	p.rows.ScreenRows(p.rowKeys[:len(writes)], p.mayBeUsed[:])
 	for index := range writes {
-		writes[index].isNotDeferred = !p.mayBeUsed[index]
+		writes[index].isNotDeferred, writes[index].stored = !p.mayBeUsed[index], nil
 	}
 }
 

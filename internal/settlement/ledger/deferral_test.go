@@ -219,6 +219,44 @@ func TestReleaseFollowsTimeAndRequestsInPostingOrder(t *testing.T) {
 	}
 }
 
+// A chunk with many repeated posts reads their obligations before its first write.
+func TestRepeatedPostsSeeEarlierWritesOfTheirChunk(t *testing.T) {
+	t.Parallel()
+	const count, cancelledIndex, changedIndex = 200, 150, 20
+	f := newFixture(t)
+	f.postDated(count, 1)
+	var writes []any
+	for index := range count {
+		post := &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint("1-", index), Creditor: strconv.Itoa(index), Amount: 1, ValueDate: 1}
+		switch index {
+		case cancelledIndex:
+			writes = append(writes, &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: post.Id})
+		case changedIndex:
+			post.Amount++
+		}
+		writes = append(writes, post)
+	}
+	response := &pb.LedgerResponse{}
+	f.decodeMessage(f.applyEntry(buildRequest(writes))[0], response)
+	if len(response.Results) != len(writes) {
+		t.Fatalf("result_count=%d, expected %d", len(response.Results), len(writes))
+	}
+	for index, result := range slices.Delete(response.Results, cancelledIndex, cancelledIndex+1) {
+		expectedState := pb.ObligationState_OBLIGATION_STATE_OPEN
+		if index == cancelledIndex {
+			expectedState = pb.ObligationState_OBLIGATION_STATE_CANCELLED
+		}
+		if index == changedIndex {
+			if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+				t.Errorf("the post with another amount has result={%v}, expected ID_CONFLICT", result)
+			}
+		} else if !result.Duplicate || result.ObligationState != expectedState {
+			t.Errorf("index=%d has result={%v}, expected a duplicate with state=%s", index, result, expectedState)
+		}
+	}
+	f.expectDeferredCount(count - 1)
+}
+
 // The order keeps the entries of closed obligations for a time, and other obligations reuse their records.
 func TestListFollowsReleasedObligationsWhileMostOfThemClose(t *testing.T) {
 	t.Parallel()

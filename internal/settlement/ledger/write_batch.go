@@ -25,6 +25,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	var refusal *pb.LedgerResult
 	for !reader.isFinished {
 		chunk := l.readChunk(&reader)
+		l.readRepeatedPosts(chunk.writes)
 		l.runPrefetched(len(chunk.writes), func(first, end int) { l.startWrites(chunk, first, end) }, func(index int) {
 			result := refusal
 			if result == nil {

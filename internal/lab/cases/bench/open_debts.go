@@ -118,13 +118,14 @@ func (r *openDebtsRun) measureLaterRestart(ctx context.Context) error {
 }
 
 func (r *openDebtsRun) checkRepeatedPosts(ctx context.Context) error {
-	count := min(r.invoiceCount, maxRepeatedPostCount)
+	count, startTime := min(r.invoiceCount, maxRepeatedPostCount), time.Now()
 	duplicateCount, err := r.sendWrites(ctx, 0, count, func(index int) *pb.Write {
 		return wrapPost(r.createOpenInvoice(index * (r.invoiceCount / count)))
 	})
 	if err != nil {
 		return err
 	}
+	r.AddFigure("invoices repeated", float64(count)/time.Since(startTime).Seconds(), "/s")
 	status, err := r.readLedgerStatus(ctx)
 	r.AddCheck(duplicateCount == count && status.GetDeferredObligationCount() == uint64(r.invoiceCount),
 		"each repeated invoice is a duplicate, and every invoice is open once",
