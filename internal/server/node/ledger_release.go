@@ -38,7 +38,8 @@ func (p *releasePacer) getNextCount(now, busyTime time.Duration, hasBacklog bool
 	case !hasBacklog:
 		p.count = 0
 	case float64(busyTime-p.busyTime) > maxReleaseBusyShare*float64(now-p.observedAt):
-		p.count = p.count * 3 / 4
+		// One long entry fills an interval, so a deeper cut would leave the loop idle for several.
+		p.count = p.count * 9 / 10
 	default:
 		p.count = min(p.count+releaseIncreaseCount, ledger.MaxReleaseCount)
 	}
