@@ -33,7 +33,11 @@ type flatSink struct {
 }
 
 func (s *flatSink) sendBatch(ledger uint32, previousCursor uint64, batch *eventBatch) error {
-	records, err := s.convertBatch(s.service.groups.Ledgers[ledger-1], previousCursor, batch)
+	source, err := s.service.groups.GetLedger(ledger)
+	if err != nil {
+		return err
+	}
+	records, err := s.convertBatch(source, previousCursor, batch)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -102,4 +103,22 @@ func TestFlatEventsOfALargeEntryKeepTheirIDs(t *testing.T) {
 		t.Fatalf("event_count=%d, expected %d", len(live), len(writes)+1)
 	}
 	requireSameEventsInHistory(t, f, "alice", live)
+}
+
+func TestFlatEventsOfAnAddedLedgerComeFromAGatewayThatHasNotRestarted(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.TwoGateways...)
+	f.AddGroup(t, config.RoleLedger, func(unrestarted *client.Client) {
+		f.LoadWrites(t, apitest.NewDeposit(2, "alice", "wire", 1))
+		request := &pb.StreamParticipantEventsRequest{Participant: "alice", Ledgers: []uint32{2}}
+		err := unrestarted.FollowFlatEvents(apitest.NewTestContext(t), request, func(batch *pb.FlatEventBatch) error {
+			if slices.ContainsFunc(batch.Events, func(event *pb.FlatEvent) bool { return event.RequestId == "wire" }) {
+				return errLastEvent
+			}
+			return nil
+		})
+		if !errors.Is(err, errLastEvent) {
+			t.Fatalf("FollowFlatEvents: %v", err)
+		}
+	})
 }

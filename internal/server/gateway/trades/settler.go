@@ -68,7 +68,8 @@ func newSettler(service *Service, ledger *groupclient.Ledger) *settler {
 
 // SettleMatchedTrade takes the result of a post at the ledger's timeMS. It does not block.
 func (s *Service) SettleMatchedTrade(trade *pb.Trade, timeMS int64) {
-	if trade.GetState() != pb.TradeMatched || trade.MatchedAtMs != timeMS || trade.DueAtMs > timeMS {
+	if trade.GetState() != pb.TradeMatched || trade.MatchedAtMs != timeMS || trade.DueAtMs > timeMS ||
+		int(trade.Second.Ledger) > len(s.settlers) {
 		return
 	}
 	owner := s.settlers[trade.First.Ledger-1]
