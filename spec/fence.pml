@@ -183,7 +183,7 @@ byte damaged;
 /* connected has a bit for each member of a majority whose members hear each other and do not restart. */
 byte connected;
 bool has_checked_liveness, has_replaced;
-byte predecessor_last, predecessor_term;
+byte predecessor_last, predecessor_term, copy_last;
 hidden byte member_id, count, best, skipped, eligible;
 hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 
@@ -416,7 +416,10 @@ inline lose_record() {
 
 #define LOAD_ARCHIVE_COPY(entry) d_step { \
   M.is_successor && M.last == 0 && M.required_term == 0 -> \
-  M.last = entry; M.term = entries[entry].term; M.is_successor = (FLAW != TRUST_ARCHIVE_COPY); clear_answers(m) }
+  M.last = entry; M.term = entries[entry].term; M.is_successor = (FLAW != TRUST_ARCHIVE_COPY); clear_answers(m); \
+  copy_last = RETURNS_PREDECESSOR * entry }
+
+#define IS_UNUSED_SUCCESSOR (M.term == 0 || M.is_successor && M.last == copy_last && M.term == entries[M.last].term)
 
 proctype run_member(byte m) provided (!has_checked_liveness) {
 end:
@@ -428,12 +431,12 @@ end:
        predecessor_last = RETURNS_PREDECESSOR * M.last; predecessor_term = RETURNS_PREDECESSOR * M.term;
        M.is_successor = true; M.last = 0; M.term = 0; M.has_voted = false
      }
-  /* The controller has seen a successor without a term. One that has got a term since is the member that loses data. */
+  /* The controller has seen an unused successor. One that has taken part since is the member that loses data. */
   :: d_step {
-       m == 1 && predecessor_last != 0 && (M.term == 0 || CAN_LOSE_DATA(0) || FLAW == WITHDRAW_ACTIVE_SUCCESSOR) ->
-       restart_member(); restart_count--; lose_record(); damaged = (M.term != 0 && damaged == 0 -> m : damaged);
+       m == 1 && predecessor_last != 0 && (IS_UNUSED_SUCCESSOR || CAN_LOSE_DATA(0) || FLAW == WITHDRAW_ACTIVE_SUCCESSOR) ->
+       restart_member(); restart_count--; lose_record(); damaged = (!IS_UNUSED_SUCCESSOR && damaged == 0 -> m : damaged);
        M.is_successor = false; M.last = predecessor_last; M.term = predecessor_term; M.has_voted = false;
-       predecessor_last = 0; predecessor_term = 0
+       predecessor_last = 0; predecessor_term = 0; copy_last = 0
      }
   /* The log archive has the initial entry if the group has been detached since, and otherwise every commit. */
   :: LOAD_ARCHIVE_COPY(1) :: LOAD_ARCHIVE_COPY(committed)

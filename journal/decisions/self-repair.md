@@ -86,10 +86,12 @@ It now reports that bound, and counts as verified if any surveyed log covers it.
 | **Give the next generation to the returned machine, which renames the directory back** | Chosen. The group sees a reboot of A |
 
 The first condition for that was a successor without a log. Spin found two leaders in one term: A' had voted for B, and both then forgot it. The successor must have no term either.
+That was too strict, and the test had no log archive. With one, which is the default, a stalled successor loads the archive's copy within 0.1 s, and two independent tests found that nothing moved back.
+An unchanged copy without a later term now counts as unused too.
 The controller's observation may be outdated, which then counts as the one lost disk, so a group with two successors withdraws neither. The state keeps a replacement only until its successor is ready:
 otherwise a disk that is wiped months later would get its predecessor's data back.
 
-`fence-successor` passes with 253,000 states and `fence-successor-is-withdrawn` with 662,000. Without the comparison of the bound, or with the withdrawal of an active successor, each loses a commit.
+`fence-successor` passes with 253,000 states and `fence-successor-is-withdrawn` with 704,000. Without the comparison of the bound, or with the withdrawal of an active successor, each loses a commit.
 
 ## A machine that dies during an addition
 

@@ -321,7 +321,15 @@ func TestMachinesRenewExpiredCertificates(t *testing.T) {
 
 func TestGroupResumesAfterARebootDuringARepair(t *testing.T) {
 	t.Parallel()
-	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
+	t.Run("without a log archive", func(t *testing.T) { rebootDuringRepair(t, "", 0) })
+	t.Run("successor loads the archive's copy", func(t *testing.T) { rebootDuringRepair(t, "5", 1) })
+}
+
+// rebootDuringRepair replaces machine 1 with machine 4, reboots machine 2 before the successors start, and then starts machine 1.
+func rebootDuringRepair(t *testing.T, archiveHosts string, archiveCount int) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", archiveHosts, "",
+		"ledger_count=1", fmt.Sprint("archive_count=", archiveCount), "gateway_count=3", "repair_delay=0s")
 	depositOnFirstLedger(t, api, "first")
 	lost, rebooted, successor := started.GetHost("1"), started.GetHost("2"), started.GetHost("4")
 	started.KillMachine(lost)
@@ -334,8 +342,12 @@ func TestGroupResumesAfterARebootDuringARepair(t *testing.T) {
 	requireNoError(t, started.StartMachine(rebooted))
 	clustertest.WaitUntil(t, func() error { return started.JoinMachine(t.Context(), successor) })
 	clustertest.WaitUntil(t, func() error {
-		if reason := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[1]].GetNotReadyReason(); !strings.Contains(reason, "predecessors") {
+		statuses := started.GetNodeStatuses(t.Context(), firstLedgerIDs)
+		if reason := statuses[firstLedgerIDs[1]].GetNotReadyReason(); !strings.Contains(reason, "predecessors") {
 			return fmt.Errorf("not_ready_reason=%q, expected one that names the predecessors", reason)
+		}
+		if archiveCount > 0 && statuses[firstLedgerIDs[0]].GetCommitIndex() == 0 {
+			return errors.New("the successor has commit_index=0, expected the archive's copy")
 		}
 		return nil
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"syscall"
 	"time"
 
@@ -99,9 +98,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
 		status.AwaitedMemberIds, status.AcceptedLosses = member.AwaitedMemberIds, member.AcceptedLosses
 		status.AwaitsBootstrap, status.UsesArchiveCopy = member.AwaitsBootstrap, member.IsRebuilding || member.DependsOnProvenCopy
-		status.AppliedTimeMs = member.TimeMs
-		status.AwaitsPredecessor = member.Term == 0 && member.LastIndex == 0 && !status.UsesArchiveCopy &&
-			member.AwaitedWrites != nil && slices.Contains(member.AwaitedMemberIds, member.MemberId)
+		status.AppliedTimeMs, status.AwaitsPredecessor = member.TimeMs, member.AwaitsPredecessor
 	}
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

@@ -398,7 +398,7 @@ type NodeStatus struct {
 	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap" json:"awaits_bootstrap,omitempty"`
 	// The replica is loading the log archive's copy, or has MemberStatus.depends_on_proven_copy.
 	UsesArchiveCopy bool `protobuf:"varint,85,opt,name=uses_archive_copy,json=usesArchiveCopy" json:"uses_archive_copy,omitempty"`
-	// The replica is a successor without a term or a log, and its group has stalled for lack of the predecessor.
+	// As in MemberStatus.
 	AwaitsPredecessor bool `protobuf:"varint,86,opt,name=awaits_predecessor,json=awaitsPredecessor" json:"awaits_predecessor,omitempty"`
 	// The group's clock at applied_index, or 0 if the replica has applied no entry with a time.
 	AppliedTimeMs int64 `protobuf:"varint,87,opt,name=applied_time_ms,json=appliedTimeMs" json:"applied_time_ms,omitempty"`

@@ -1550,6 +1550,9 @@ type MemberStatus struct {
 	IsRebuilding bool `protobuf:"varint,81,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	// Of the replicas that have answered this fenced one, only those with MemberReport.has_proven_copy have every known commit.
 	DependsOnProvenCopy bool `protobuf:"varint,85,opt,name=depends_on_proven_copy,json=dependsOnProvenCopy,proto3" json:"depends_on_proven_copy,omitempty"`
+	// The replica is a successor that has neither voted nor acknowledged an entry, and its group has stalled for lack of
+	// the predecessor. Its log is empty, or is the log archive's copy.
+	AwaitsPredecessor bool `protobuf:"varint,86,opt,name=awaits_predecessor,json=awaitsPredecessor,proto3" json:"awaits_predecessor,omitempty"`
 	// As Candidacy.delay_ns.
 	DelayNs       int64 `protobuf:"varint,90,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1757,6 +1760,13 @@ func (x *MemberStatus) GetIsRebuilding() bool {
 func (x *MemberStatus) GetDependsOnProvenCopy() bool {
 	if x != nil {
 		return x.DependsOnProvenCopy
+	}
+	return false
+}
+
+func (x *MemberStatus) GetAwaitsPredecessor() bool {
+	if x != nil {
+		return x.AwaitsPredecessor
 	}
 	return false
 }
@@ -3084,7 +3094,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xfb\a\n" +
+	"\b_version\"\xaa\b\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -3112,7 +3122,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x10awaits_bootstrap\x18, \x01(\bR\x0fawaitsBootstrap\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\x123\n" +
-	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopy\x12\x19\n" +
+	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopy\x12-\n" +
+	"\x12awaits_predecessor\x18V \x01(\bR\x11awaitsPredecessor\x12\x19\n" +
 	"\bdelay_ns\x18Z \x01(\x03R\adelayNsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +

@@ -1208,6 +1208,18 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.AwaitsPredecessor {
+		i--
+		if m.AwaitsPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DependsOnProvenCopy {
 		i--
 		if m.DependsOnProvenCopy {
@@ -2987,6 +2999,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.DependsOnProvenCopy {
+		n += 3
+	}
+	if m.AwaitsPredecessor {
 		n += 3
 	}
 	if m.DelayNs != 0 {
@@ -6778,6 +6793,26 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DependsOnProvenCopy = bool(v != 0)
+		case 86:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPredecessor = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelayNs", wireType)

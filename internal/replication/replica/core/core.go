@@ -310,6 +310,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		Fenced:              c.IsFenced(),
 		AwaitedMemberIds:    c.selectAwaited().listIDs(),
 		AwaitedWrites:       c.getAwaitedWrites(),
+		AwaitsPredecessor:   c.awaitsPredecessor(),
 		DependsOnProvenCopy: c.IsFenced() && c.dependsOnProvenCopy(),
 		LastTerm:            c.last.term,
 		LastIndex:           c.last.index,

@@ -296,6 +296,12 @@ func (c *Core) selectAwaited() memberSet {
 	return silent &^ c.loss.absent
 }
 
+// awaitsPredecessor returns pb.MemberStatus.AwaitsPredecessor. A replica takes part only in a term above that of its log.
+func (c *Core) awaitsPredecessor() bool {
+	isUnused := (!c.HasLog() || c.hasUnchangedCopy()) && c.hardState.GetTerm() <= c.last.term
+	return isUnused && c.getAwaitedWrites() != nil && c.selectAwaited().hasMember(c.config.MemberID)
+}
+
 // getAwaitedWrites returns the writes that only the result of selectAwaited may hold, or nil unless it stalls the survey.
 func (c *Core) getAwaitedWrites() *pb.AwaitedWrites {
 	awaited := c.selectAwaited()
