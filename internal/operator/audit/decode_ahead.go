@@ -8,8 +8,8 @@ import (
 const (
 	// eventsPerGroup takes a few hundred microseconds to check, which outweighs waking a goroutine.
 	eventsPerGroup = 16 * chunkSize
-	// groupCount bounds how far the decoding runs ahead of the checks.
-	groupCount = 6
+	// groupCount bounds how far the decoding runs ahead of the checks. It covers a decoder that waits 5 ms for a core.
+	groupCount = 16
 	// minConcurrentEvents is the size from which a batch is decoded on other goroutines.
 	minConcurrentEvents = 2 * eventsPerGroup
 )
