@@ -67,15 +67,20 @@ func (g *Generator) GetParticipant(index int) string {
 
 // GenerateEvents returns the day's postings and changes in at_ms order, without the backlog.
 func (g *Generator) GenerateEvents() iter.Seq[dayfile.Event] {
-	return g.GenerateLedgerEvents(func(uint32) bool { return true })
+	return g.generateEvents(func(uint32) bool { return true }, shortReadAheadBlocks)
 }
 
-// GenerateLedgerEvents returns those of GenerateEvents whose ledger isSelected accepts.
+// GenerateLedgerEvents returns those of GenerateEvents whose ledger isSelected accepts. It is for a runner with a
+// machine of its own, and draws far ahead.
 func (g *Generator) GenerateLedgerEvents(isSelected func(ledger uint32) bool) iter.Seq[dayfile.Event] {
+	return g.generateEvents(isSelected, longReadAheadBlocks)
+}
+
+func (g *Generator) generateEvents(isSelected func(ledger uint32) bool, maxQueuedBlocks int) iter.Seq[dayfile.Event] {
 	return func(yield func(dayfile.Event) bool) {
 		changes := newChurn(g.newSampler(streamChanges))
 		sequence := 0
-		for atMS, debts := range g.scheduleDebts() {
+		for atMS, debts := range g.scheduleDebts(maxQueuedBlocks) {
 			if len(debts) == 0 {
 				continue
 			}
@@ -192,7 +197,7 @@ func (g *Generator) GetNames() []string { return g.names }
 
 func (g *Generator) sumGrossDebts() debtTable {
 	debts := g.newDebtTable()
-	for _, due := range g.scheduleDebts() {
+	for _, due := range g.scheduleDebts(shortReadAheadBlocks) {
 		for _, posted := range due {
 			debts.addDebt(posted)
 		}

@@ -6,8 +6,9 @@ const (
 	// A block ends with the millisecond in which it reaches either limit.
 	debtsPerBlock        = 8192
 	millisecondsPerBlock = 1000
-	// maxQueuedBlocks is 0.2 s of the day at 690,000 postings a second.
-	maxQueuedBlocks = 16
+	// These numbers of queued blocks are 0.16 s and 20 s of the day at 820,000 postings a second. The latter takes
+	// about 500 MB, and covers a period in which a runner's machine is too slow to draw the day.
+	shortReadAheadBlocks, longReadAheadBlocks = 16, 2048
 )
 
 // debtBlock holds consecutive milliseconds. The debts of firstMS+i end at debts[endIndexes[i]].
@@ -18,7 +19,7 @@ type debtBlock struct {
 }
 
 // scheduleDebts is drawSchedule on another goroutine, because drawing takes as long as sending or summing the debts.
-func (g *Generator) scheduleDebts() iter.Seq2[int64, []debt] {
+func (g *Generator) scheduleDebts(maxQueuedBlocks int) iter.Seq2[int64, []debt] {
 	return func(yield func(int64, []debt) bool) {
 		blocks, stopped := make(chan debtBlock, maxQueuedBlocks), make(chan struct{})
 		defer close(stopped)

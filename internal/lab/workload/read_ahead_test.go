@@ -16,7 +16,7 @@ func TestReadAheadKeepsTheSchedule(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		getNext, stop := iter.Pull2(generator.scheduleDebts())
+		getNext, stop := iter.Pull2(generator.scheduleDebts(shortReadAheadBlocks))
 		for expectedMS, expected := range generator.drawSchedule() {
 			atMS, debts, found := getNext()
 			if !found || atMS != expectedMS || !slices.Equal(debts, expected) {

@@ -22,7 +22,7 @@ func createShapeGenerator(t *testing.T, shape Shape, adjust func(*Parameters)) *
 // collectDebts returns the debts of each second of the day.
 func collectDebts(generator *Generator) [][]debt {
 	seconds := make([][]debt, int(generator.parameters.Duration.Seconds()))
-	for atMS, debts := range generator.scheduleDebts() {
+	for atMS, debts := range generator.scheduleDebts(shortReadAheadBlocks) {
 		seconds[atMS/1000] = append(seconds[atMS/1000], debts...)
 	}
 	return seconds
