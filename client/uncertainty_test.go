@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -161,5 +162,57 @@ func TestWriteInFlightAtTheEndOfAToken(t *testing.T) {
 		} else if !isRenewed && last.Error.GetCode() != codeUnavailable {
 			t.Errorf("without a renewal, result={%v}, expected code=%s", last, codeUnavailable)
 		}
+	}
+}
+
+// closingGateway accepts successCount calls of CloseDay, and fails the later ones with failureCode.
+type closingGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+	successCount int64
+	failureCode  pb.ErrorCode
+	callCount    atomic.Int64
+}
+
+func (g *closingGateway) CloseDay(context.Context, *pb.CloseDayRequest) (*pb.BusinessDay, error) {
+	if g.callCount.Add(1) > g.successCount {
+		return nil, contract.EncodeError(pb.NewError(g.failureCode, "scripted failure"))
+	}
+	return &pb.BusinessDay{Phase: pb.DayBegun}, nil
+}
+
+func TestFailedPollIsNoRejectionOfTheClose(t *testing.T) {
+	for _, failureCode := range []pb.ErrorCode{codeUnauthenticated, codeOverloaded} {
+		for successCount, expectedCode := range []pb.ErrorCode{failureCode, codeUnavailable} {
+			_, config := startServer(t, &closingGateway{successCount: int64(successCount), failureCode: failureCode})
+			config.RetryTimeout = -1
+			_, err := newClient(t, config).CloseDayAndWait(t.Context(), &pb.CloseDayRequest{Date: "2027-01-04"})
+			if client.GetError(err).GetCode() != expectedCode || !strings.Contains(err.Error(), "scripted failure") {
+				t.Errorf("success_count=%d: error=%v, expected code=%s and the cause", successCount, err, expectedCode)
+			}
+		}
+	}
+}
+
+func (g *scriptedGateway) RemoveMember(
+	_ context.Context, request *pb.RemoveMemberRequest,
+) (*pb.RemoveMemberResponse, error) {
+	if err := g.recordAttempt(request.RequestId); err != nil {
+		return nil, contract.EncodeError(err)
+	}
+	return &pb.RemoveMemberResponse{}, nil
+}
+
+func TestOnlyTheAttemptsOfOneCallShareAGeneratedRequestID(t *testing.T) {
+	gateway := &scriptedGateway{failures: []pb.ErrorCode{codeUnavailable}}
+	_, config := startServer(t, gateway)
+	api, reused := newClient(t, config), &pb.RemoveMemberRequest{}
+	for _, request := range []*pb.RemoveMemberRequest{reused, reused, {RequestId: "given"}} {
+		_, err := api.RemoveMember(t.Context(), request)
+		require.NoError(t, err)
+	}
+	gateway.mutex.Lock()
+	defer gateway.mutex.Unlock()
+	if ids := gateway.attemptedIDs; len(ids) != 4 || ids[0] != ids[1] || ids[1] == ids[2] || ids[3] != "given" {
+		t.Errorf(`the gateway got IDs %q, expected one ID twice, another ID, and "given"`, ids)
 	}
 }
