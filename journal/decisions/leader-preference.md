@@ -63,3 +63,19 @@ Release 0.4.0 has no such scenarios. Its figures above are from network namespac
 | `lose-site` | 2,531, 2,561, 2,425 | 1,240, 1,233, 1,199 |
 | The same with five replicas | 2,651, 2,463, 2,643 | 1,242, 1,213, 1,304 |
 | `lose-client-site` | 2,721, 2,605, 2,733 | 1,636, 1,580, 1,492 |
+
+## Within a site
+
+On [24 machines](../measurements/where-the-time-goes.md), the first elections of five runs divided six shards' leaders among three machines as 4-2-0, 3-2-1, 3-2-1, 5-1-0 and 5-1-0. With four, a machine that was also slower was 76% busy beside 23% and 35%.
+
+| Option | Verdict |
+|---|---|
+| The order of campaigns, which a hash of the group's name rotates | It exists, and was the first guess. It decides no first election, because replicas start at different times. Shards 1 to 5 also hash to the same member |
+| Transfer by measured load | Not built. A leader is always busier than its followers, so it needs the load of whole machines, and can oscillate |
+| **A preferred replica for each group, computed from the cluster file** | Chosen. It is the lowest bit of the site's rank, so the transfer, its five rounds and its hold-down are the existing ones |
+
+The cost is one transfer for about two groups in three, five seconds after a start, and one when a failed machine has returned. Ledgers count alike, although ledger 1 is 14 times as busy as ledger 14:
+`cluster init --node-hosts` gives it machines of its own.
+
+At 820,000 postings/s, the shards' machines were then 22-30% busy and the drivers 12-18%, and the p99 from submission to SETTLED fell from 1,903 to 670 ms. That is not the gain alone: the shards also
+had six machines instead of three, and not the slow one.

@@ -137,3 +137,17 @@ ledger 1's audit does not keep up on a typical machine. Its unmatched acknowledg
 further through the collector. Pointer-free records, and dividing that ledger's checks by debtor, are the next steps. Besides, a
 p99 of 1.3 s leaves little for hosts that take a core from a leader. Machines with such steal time were replaced between runs.
 From 500,000 postings/s on, a few cycles are submitted 8 to 13 s late; the cause is not established.
+
+## At 820,000 postings a second
+
+The runs are in [where-the-time-goes.md](../measurements/where-the-time-goes.md). The runners were the first limit in three of them.
+
+| Limit | Change | Seen |
+|---|---|---|
+| Ledger 1's checks ran 57-70% of the time, and did 110,000 to 140,000 postings/s. They shared a lock with the goroutine that received results, which held it through the page faults of a growing table | Results are queued, and matched only while an event lacks one, so the tables stay small also during a lag | With the next two: 252,000 postings/s for five minutes, at most 1.8 s behind instead of 64 s |
+| The first read of each decoded event missed the cache, because another core had written it: 26% of the checks' samples | Load the 32 events of a chunk together | 10% of the samples |
+| With a third of its time withheld by the host, the checks ran 52% of the time | Decode 16 groups ahead instead of 6 | Not measured alone |
+| Each runner draws the whole day on one goroutine, and only 0.16 s ahead. With 41% withheld for half a minute, one sent its rows 6 s late | Draw 20 s ahead | |
+
+Dividing one ledger's checks between two goroutines, for debts and for accounts, was not needed at this rate. By the profile they would take 47% and 53%.
+The opening balances still need one serial pass over the day before it starts: 150 to 217 s for five minutes.

@@ -35,7 +35,7 @@ six shards 3, the finders 2, the gateways 4 and three archives 3.
 | The machines' time up to second 152 | Computing 20.4%, sending 3.9%, disk 0.7% and 0.4% of waiting for it, withheld by the hosts 3.1%, idle 71.6% |
 | What the idle cores waited for | Input, and their machine's serial stage: ledger 1's apply loop was 66-72% busy, ledger 2's 55-64%, the finder's planner 56%, and a shard's driver up to 54% |
 | Why the last cycles were last | **More work in sequence.** A leg paid at most 64 obligations of the busiest pair in each round trip, so a few cycles a second went on for 17 s |
-| Why the slowest 1% was slow | **More work on one machine.** It led five of the six shards, was 76% busy against 23% and 35% on its peers, and had a task waiting for a core 54% of the time |
+| Why the slowest 1% was slow | **More work on a slower machine.** It led four of the six shards, and took 1.8 times a peer's CPU time for the same entries. It was 76% busy against 23% and 35%, and had a task waiting for a core 54% of the time |
 | Why the last runner was last | **More work.** Ledger 1 has 31% of the postings. Its audit checked about 110,000 of its 185,000 a second, and ran only 57% of the time |
 
 The machines mostly waited, so the serial stages and the placement come first, and the CPU time of a posting (80 us with the tunnels) after them.
@@ -44,7 +44,7 @@ The machines mostly waited, so the serial stages and the placement come first, a
 
 | Case | Discharges/s | p99; max | What limits it |
 |---|---|---|---|
-| `tiered --rate 820000`, 60 s | 603,000 | 2.6; 28.8 s. A second's p99 is up to 3.7 s at first, and 1.3-1.6 s from second 18 | The machine with four shards' leaders: 80% busy, drivers at 73-91%. The audit fell 32 s behind |
+| `tiered --rate 820000`, 60 s | 603,000 | 2.6; 28.8 s. A second's p99 is up to 3.7 s at first, and 1.3-1.6 s from second 18 | The same slow machine, with three shards' leaders: 80% busy, drivers at 73-91%. The audit fell 32 s behind |
 | `tiered --rate 1000000`, 60 s | 685,000 | 9.6; 44 s | Postings to ledger 1 waited 8 s. One machine lost 71% of its time to its host, and delayed ledgers 2, 5 and 9 for 30 s |
 | `sparse`, 100,000 postings/s, 120 s | 94,500 | 1.08; 1.56 s | Sustained. The finder's planner is 90% busy, and ledger 1's loop 63-72% |
 | `tiered --dealers 3 --rate 100000`, 20 s | 57,000 | 1.29; 27.6 s | The 64 obligations of a leg: the last cycle settled 28 s after the traffic |
