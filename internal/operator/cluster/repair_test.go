@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -392,6 +393,27 @@ func TestAdditionOutlastsTheLossOfAMachine(t *testing.T) {
 			requireSecondLedger(t, started)
 		})
 	}
+}
+
+func TestRestartsOfAnAdditionWaitForTheRepairDelay(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1 2 3", "5", "", "ledger_count=1", "repair_delay=10m")
+	addition := newAddition(config.RoleLedger)
+	addition.Hosts, addition.NodeTimeout = started.ListHosts("1 2 3"), 30*time.Second
+	var outage sync.WaitGroup
+	defer outage.Wait()
+	startOutage := sync.OnceFunc(func() {
+		started.KillMachine(started.GetHost("3"))
+		outage.Go(func() {
+			time.Sleep(addition.NodeTimeout + 10*time.Second)
+			if err := started.StartMachine(started.GetHost("3")); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	addition.OnRestarted = func(config.NodeID) { startOutage() }
+	requireNoError(t, dropResult(started.AddNodes(t.Context(), addition)))
+	requireSecondLedger(t, started)
 }
 
 func requireSecondLedger(t *testing.T, started *deployment.Deployment) {
