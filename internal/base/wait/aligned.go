@@ -15,8 +15,13 @@ func GetNextMultiple(now time.Time, period time.Duration) time.Time {
 	return now.Add(period - time.Duration(now.UnixNano())%period)
 }
 
+// GetDelayToMultiple returns the time until the next multiple of period on the wall clock.
+func GetDelayToMultiple(period time.Duration) time.Duration {
+	return time.Until(GetNextMultiple(time.Now(), period))
+}
+
 // SleepUntilMultiple reports whether the wall clock reached a multiple of period before ctx ended. It sleeps for at
 // most period, however that clock steps.
 func SleepUntilMultiple(ctx context.Context, period time.Duration) bool {
-	return SleepUnlessDone(ctx, time.Until(GetNextMultiple(time.Now(), period)))
+	return SleepUnlessDone(ctx, GetDelayToMultiple(period))
 }

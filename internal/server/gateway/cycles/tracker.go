@@ -46,7 +46,7 @@ func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
 	var collector sync.WaitGroup
 	defer collector.Wait()
 	collector.Go(func() {
-		for wait.SleepUnlessDone(ctx, outcome.CollectInterval) {
+		for wait.SleepUntilMultiple(ctx, outcome.CollectInterval) {
 			t.CollectRefusals(ctx)
 		}
 	})

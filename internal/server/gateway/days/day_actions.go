@@ -13,7 +13,7 @@ import (
 
 // recordDayActionsPeriodically returns when ctx ends.
 func (s *Service) recordDayActionsPeriodically(ctx context.Context) {
-	for wait.SleepUnlessDone(ctx, idleCloseInterval) {
+	for wait.SleepUntilMultiple(ctx, idleCloseInterval) {
 		s.recordDayActions(ctx)
 	}
 }

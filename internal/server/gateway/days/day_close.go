@@ -142,6 +142,9 @@ func (s *Service) repeatCloseStep(
 			s.failureCount.Inc()
 			s.logger.Error("the close of a day has failed", "error", err)
 		}
+		if interval == idleCloseInterval {
+			interval = wait.GetDelayToMultiple(interval)
+		}
 		select {
 		case <-ctx.Done():
 		case <-requests:

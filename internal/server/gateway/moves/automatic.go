@@ -57,7 +57,8 @@ func (s *Service) MoveFundsPeriodically(ctx context.Context) {
 		tasks.Go(func() {
 			mover := &dayMover{service: s, ledgers: ledgers, lease: joblease.Lease{Job: "moves", Holder: s.name}}
 			for interval := roundInterval; wait.SleepUnlessDone(ctx, interval); {
-				interval = max(roundInterval, readIdleFactor*mover.runRound(ctx))
+				readDuration := mover.runRound(ctx)
+				interval = max(wait.GetDelayToMultiple(roundInterval), readIdleFactor*readDuration)
 			}
 		})
 	}

@@ -113,7 +113,7 @@ func (s *settler) sweepPeriodically(ctx context.Context) {
 	lease, label := joblease.Lease{Job: "trades", Holder: s.service.name}, strconv.Itoa(int(s.ledger.Number))
 	// After an error, the next sweep tries again.
 	for interval := sweepInterval; wait.SleepUnlessDone(ctx, interval); {
-		interval = 2 * sweepInterval
+		interval = wait.GetDelayToMultiple(2 * sweepInterval)
 		summary, err := s.ledger.ReadLiquidity(ctx, &pb.LiquidityQuery{})
 		if err != nil {
 			continue

@@ -27,7 +27,7 @@ func (r *Role) startFoundTracker(ledgerCount, shardCount int) *outcome.FoundTrac
 	resolver := outcome.NewResolver(groups.NewOutcomeEnvironment(), ledgerCount, swap.Shards{Count: shardCount})
 	tracker := resolver.NewFoundTracker(func() outcome.Settings { return r.config.GetSettings().BuildOutcomeSettings() })
 	r.config.StartTask("finder clocks", func(ctx context.Context) error {
-		for tracker.ReadClocks(ctx); wait.SleepUnlessDone(ctx, outcome.ClockInterval); {
+		for tracker.ReadClocks(ctx); wait.SleepUntilMultiple(ctx, outcome.ClockInterval); {
 			tracker.ReadClocks(ctx)
 		}
 		return nil
