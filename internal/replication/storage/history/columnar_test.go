@@ -124,6 +124,39 @@ func TestCorruptLocksFailTheBlockOfTheirClaims(t *testing.T) {
 	}
 }
 
+// A long read decodes several blocks at once.
+func TestLongReadVisitsEachRecordBeforeACorruptBlock(t *testing.T) {
+	const lastCursor, corruptIndex = 200, minSequentialBlocks + 2*concurrentBlockCount + 2
+	fileSystem := vfs.NewMem()
+	history := createHistory(t, fileSystem, "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 1 << 30})
+	history.AllowColumnarSegments(true)
+	for cursor := uint64(1); cursor <= lastCursor; cursor++ {
+		appendBatch(t, history, cursor, 0)
+	}
+	reloadHistory(t, history)
+	readAll := func() (visitedCursor uint64, err error) {
+		// This clears the cache of decoded blocks.
+		runtime.GC()
+		err = history.GetReader().ReadRecords(machine.StreamEvents, 0, func(cursor uint64, batch []byte) bool {
+			if visitedCursor++; cursor != visitedCursor || !bytes.Equal(batch, busyTraffic.BuildBatch(cursor)) {
+				t.Fatalf("cursor=%d has size=%d, expected the batch of cursor=%d", cursor, len(batch), visitedCursor)
+			}
+			return true
+		})
+		return visitedCursor, err
+	}
+	if cursor, err := readAll(); cursor != lastCursor || err != nil {
+		t.Fatalf("the read ended at cursor=%d with error=%v, expected %d", cursor, err, lastCursor)
+	}
+	stored := history.streams[machine.StreamEvents].segments[0]
+	contents, err := fileSystem.UnsafeGetFileDataBuffer(stored.file.GetPath())
+	requireNoError(t, err)
+	contents[stored.offsets[corruptIndex]+100] ^= 1
+	if cursor, err := readAll(); cursor != stored.lastCursors[corruptIndex-1] || !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("the read ended at cursor=%d with error=%v, expected %d with ErrCorrupt", cursor, err, stored.lastCursors[corruptIndex-1])
+	}
+}
+
 func TestOutcomeSegmentsBecomeColumnarOnceAllowed(t *testing.T) {
 	t.Parallel()
 	const allowedCursor, lastCursor = 20, 60

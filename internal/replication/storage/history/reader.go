@@ -124,8 +124,12 @@ func (r Reader) ReadTimedRecords(
 	if err := r.history.checkCursorSurvived(afterCursor); err != nil {
 		return err
 	}
-	for {
-		records, isTail, err := r.history.readNextRecords(stream, afterCursor)
+	for readCount := 0; ; readCount++ {
+		blockCount := 1
+		if readCount >= minSequentialBlocks && r.history.workers.schedule == nil {
+			blockCount = concurrentBlockCount
+		}
+		records, isTail, err := r.history.readNextRecords(stream, afterCursor, blockCount)
 		if err != nil {
 			return err
 		}
@@ -144,8 +148,8 @@ func (r Reader) ReadTimedRecords(
 	}
 }
 
-// readNextRecords returns the records after cursor in the tail or in one block.
-func (h *History) readNextRecords(streamID machine.Stream, cursor uint64) (records []record, isTail bool, err error) {
+// readNextRecords returns the records after cursor in the tail, or in up to blockCount blocks.
+func (h *History) readNextRecords(streamID machine.Stream, cursor uint64, blockCount int) (records []record, isTail bool, err error) {
 	var stored segment
 	h.mutex.RLock()
 	switch source := &h.streams[streamID]; {
@@ -164,6 +168,6 @@ func (h *History) readNextRecords(streamID machine.Stream, cursor uint64) (recor
 		return records, isTail, err
 	}
 	defer stored.file.Release()
-	records, err = stored.readRecordsAfter(cursor, &h.blocks)
+	records, err = stored.readRecordsAfter(cursor, blockCount, &h.blocks)
 	return records, false, h.recordReadFailure(err)
 }

@@ -27,7 +27,7 @@ func (r Reader) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) 
 
 // findRecord returns the record at cursor, expired or not. Its data is nil if there is none.
 func (h *History) findRecord(stream machine.Stream, cursor uint64) (record, error) {
-	records, _, err := h.readNextRecords(stream, cursor-1)
+	records, _, err := h.readNextRecords(stream, cursor-1, 1)
 	if len(records) > 0 && records[0].Cursor == cursor {
 		return records[0], nil
 	}

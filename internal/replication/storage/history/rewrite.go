@@ -25,7 +25,7 @@ func (h *History) copyRecords(
 	streamID machine.Stream, writer *streamWriter, target *stream, convert func(uint64, []byte) ([]byte, error),
 ) error {
 	for cursor, isTail := target.deletedCursor, false; !isTail; {
-		records, hasReachedTail, err := h.readNextRecords(streamID, cursor)
+		records, hasReachedTail, err := h.readNextRecords(streamID, cursor, 1)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/columnar"
@@ -23,6 +24,8 @@ const (
 	// cachedSegmentBytes at the end of a stream stay in the page cache, and later writes reuse
 	// the pages before them. A page that a virtual machine has never used costs it a host's fault.
 	cachedSegmentBytes = 16 << 20
+	// A reader that has taken minSequentialBlocks, as a close does, continues with concurrentBlockCount at a time.
+	minSequentialBlocks, concurrentBlockCount = 4, 4
 	// recordOverheadBytes is charged for each record in the tail on top of its data.
 	recordOverheadBytes = 64
 	recordHeaderBytes   = 18
@@ -143,18 +146,36 @@ func (h *History) maintainStream(streamID machine.Stream, hasExpiredSegment bool
 	}
 }
 
-// readRecordsAfter returns the records after cursor in the first block that has any.
-func (s segment) readRecordsAfter(cursor uint64, cache *blockCache) (records []record, err error) {
-	blockIndex := sort.Search(len(s.lastCursors), func(index int) bool { return s.lastCursors[index] > cursor })
-	if s.kind == segmentPlain {
-		records, err = s.readPlainBlock(blockIndex)
-	} else {
-		records, err = s.readColumnarBlock(blockIndex, cache)
+// readRecordsAfter returns the records after cursor in the first block that has any, and in up to blockCount-1 further
+// ones, which it decodes concurrently. The result ends before a further block that fails, whose own read reports that.
+func (s segment) readRecordsAfter(cursor uint64, blockCount int, cache *blockCache) ([]record, error) {
+	firstIndex := sort.Search(len(s.lastCursors), func(index int) bool { return s.lastCursors[index] > cursor })
+	further := make([][]record, min(blockCount, len(s.lastCursors)-firstIndex)-1)
+	var decoding sync.WaitGroup
+	for offset := range further {
+		decoding.Go(func() {
+			if records, err := s.readBlock(firstIndex+1+offset, cache); err == nil {
+				further[offset] = records
+			}
+		})
 	}
-	if err != nil {
+	records, err := s.readBlock(firstIndex, cache)
+	if decoding.Wait(); err != nil {
 		return nil, err
 	}
-	return selectRecordsAfter(records, cursor), nil
+	// The cache shares the block's array.
+	records = slices.Clip(selectRecordsAfter(records, cursor))
+	for ; len(further) > 0 && further[0] != nil; further = further[1:] {
+		records = append(records, further[0]...)
+	}
+	return records, nil
+}
+
+func (s segment) readBlock(blockIndex int, cache *blockCache) ([]record, error) {
+	if s.kind == segmentPlain {
+		return s.readPlainBlock(blockIndex)
+	}
+	return s.readColumnarBlock(blockIndex, cache)
 }
 
 func (s segment) readPlainBlock(blockIndex int) ([]record, error) {

@@ -18,7 +18,7 @@ func TestSubscriberThatPausesForSecondsReadsFromMemory(t *testing.T) {
 		requireNoError(t, history.EndEntry())
 	}
 	for lagSeconds, expected := range map[uint64]bool{4: true, 5: false} {
-		_, actual, err := history.readNextRecords(machine.StreamNotices, lastCursor-lagSeconds*cursorsPerSecond)
+		_, actual, err := history.readNextRecords(machine.StreamNotices, lastCursor-lagSeconds*cursorsPerSecond, 1)
 		requireNoError(t, err)
 		if actual != expected {
 			t.Errorf("is_tail=%t for lag_seconds=%d, expected %t", actual, lagSeconds, expected)
