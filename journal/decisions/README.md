@@ -92,6 +92,7 @@
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)
+- [A restart replays a few seconds of log](restart-time.md)
 - [Retiring a ledger, and removing a gateway or a finder](retirement.md)
 - [How the SDK selects, watches and leaves a gateway](sdk-connections.md)
 - [A backlog of searches on `sparse`](search-backlog.md)

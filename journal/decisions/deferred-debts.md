@@ -76,7 +76,10 @@ A forward-dated post costs about three times the CPU and the disk that it did. I
 in three alternating pairs, a post took 2.45, 2.52 and 2.24 us before this change, and 2.27, 2.25 and 2.10 us after it.
 
 The restart's target is not shown. The rows add only their filters, 5.5 bytes for each debt, and the second restart shows that the log's replay dominates: a snapshot is due after twice the state's size
-in log, and a million accounts are a large state.
+in log, and a million accounts are a large state. [restart-time.md](restart-time.md) has the remedy, and the complete run of 100 million.
+
+Two new Boolean fields had padded an obligation's record from 96 to 104 bytes, so a due debt took 251 bytes instead of 243, and the test's limit was raised without that cause. A heap profile's difference from release 0.4.0
+showed it in one line. They are now bits of the flags, and the limit is 250 again.
 
 `cervane bench month` has terms of up to 10 days, 3 days of history and 5 of IDs. The first run had 200,000 invoices a day and kept the closed days. The second had 30,000, and moved them to a
 continuous backup; other benchmarks shared its cores from about day 20 on. Both passed the audit of their last day.

@@ -10,8 +10,8 @@ debts on one date, writes waited up to 8 s and unrelated cycles 16 s. An idle le
 The pace must be equal on all replicas, so it can depend only on the log. But how much time a ledger has is known only outside the state machine. So it has two parts:
 
 - **A floor by the ledger's time:** 1,000 debts in each 50 ms. It needs no other component.
-- **Requests of the leader** (`node/ledger_release.go`). Every 50 ms it logs a command for up to 25,000 more. The number grows by 1,000 while the apply loop was less than 60% busy,
-  and falls by a quarter otherwise. Several commands in one entry count as one, so a ledger that is behind does not make up for them. A close's round asks for 20,000 itself.
+- **Requests of the leader** (`node/ledger_release.go`). Every 50 ms it logs a command for up to 25,000 more. The number grows by 1,000 while the apply loop was less than 90% busy,
+  and falls by a tenth otherwise. It began with 60% and a quarter. Several commands in one entry count as one, so a ledger that is behind does not make up for them. A close's round asks for 20,000 itself.
 
 Debts are released by due time and then by sequence, which keeps each pair's oldest debt first and is the order of their [rows](deferred-debts.md). The four partitions
 store them in parallel. A command or a client's leg that names a due debt releases it at once. The finder searches released debts after new posts.
@@ -43,3 +43,21 @@ The netting is 16.6 million legs. On four cores its 364 s of CPU alone take 91 s
 
 A likely cause, which is not tested: the pacer holds the apply loop at 60%, and the ledger's workers start only at 70%, so the legs never get them. The latency has room for a
 higher share. The finder also needed 30 s after the last release.
+
+## The limit is the apply loop
+
+That guess was half right. Samples of the metrics every 4 s showed two phases. While debts arrive, the finder links only the larger half, and is half idle, so the ledger's 60% set the pace of both.
+Afterwards, in a run of 3 million on four cores, the apply loop was 100% busy with legs. So the time is the loop's total work, plus what the pacer leaves idle.
+
+| Change | Gain alone |
+|---|---|
+| The limit is 90%, above the 85% at which workers start | Not separated from the next |
+| The order of released debts is compacted in sequence, instead of one deletion from its B-tree for each closed debt | The deletions were 11% of the apply loop's samples |
+| A busy interval cuts the request by a tenth instead of a quarter | With a quarter, the loop averaged 78% |
+
+| 10 million on 16 cores, while `open-debts` used the other 16 | The first two changes | Before | The first two again |
+|---|---|---|---|
+| Released after, s | 49.3 | 69.4 | 36.8 |
+| Netted after, s | 79.1 | 114.3 | 63.2 |
+| Slowest unrelated cycle, s | 0.57 | 0.63 | 0.46 |
+| CPU of the ledger, the finder and the shard, s | 177, 236, 49 | 200, 258, 61 | 158, 218, 40 |
