@@ -59,8 +59,9 @@ type Result struct {
 type Phase struct {
 	// OfferedCount includes the posts that were left out because too many were unanswered.
 	OfferedCount, AcceptedCount int64
-	// AnsweredCount counts the acknowledgements that arrived during the period, whenever their posts were due.
-	AnsweredCount int64
+	// AnsweredCount counts the acknowledgements that arrived during the period, whenever their posts were due, and
+	// EventCount the events.
+	AnsweredCount, EventCount int64
 	// EventLatencies counts, by milliseconds, the times from when a post was due until its creditor had its event.
 	EventLatencies map[int64]int64
 }
@@ -86,6 +87,7 @@ func MergePhases(phases ...Phase) Phase {
 		sum.OfferedCount += phase.OfferedCount
 		sum.AcceptedCount += phase.AcceptedCount
 		sum.AnsweredCount += phase.AnsweredCount
+		sum.EventCount += phase.EventCount
 		addCounts(sum.EventLatencies, phase.EventLatencies)
 	}
 	return sum

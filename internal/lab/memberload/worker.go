@@ -36,6 +36,8 @@ type worker struct {
 	// stopStreams ends the goroutines that streams tracks.
 	stopStreams    context.CancelFunc
 	streams, posts sync.WaitGroup
+	// startTime is that of schedule, or nil.
+	startTime atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	schedule postCommand
@@ -85,6 +87,7 @@ func (w *worker) executeCommand(ctx context.Context, next command) (Result, erro
 		w.mutex.Lock()
 		w.schedule = *next.Post
 		w.mutex.Unlock()
+		w.startTime.Store(&next.Post.StartTime)
 		w.posts.Go(func() { w.postDebts(ctx, next.Post.StartTime) })
 		return Result{}, nil
 	case next.Verify:
@@ -127,6 +130,7 @@ func (w *worker) followEvents(ctx context.Context, follower *member, markConnect
 	err := follower.api.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
 		markConnected()
 		follower.records[batch.Ledger-1].addBatch(batch)
+		w.countEvents(len(batch.Events))
 		for _, event := range batch.Events {
 			switch change := event.GetObligation(); {
 			case change.GetAction() != pb.ObligationAction_OBLIGATION_ACTION_POSTED:
@@ -189,6 +193,13 @@ func (w *worker) postDebt(ctx context.Context, debtor *member, event dayfile.Eve
 		debtor.acknowledgedPostCount.Add(1)
 		w.updatePhase(event.AtMS, func(phase *Phase) { phase.AcceptedCount++ })
 		w.updatePhase(time.Since(startTime).Milliseconds(), func(phase *Phase) { phase.AnsweredCount++ })
+	}
+}
+
+// countEvents leaves out the events that precede the posts.
+func (w *worker) countEvents(count int) {
+	if startTime := w.startTime.Load(); count > 0 && startTime != nil && time.Now().After(*startTime) {
+		w.updatePhase(time.Since(*startTime).Milliseconds(), func(phase *Phase) { phase.EventCount += int64(count) })
 	}
 }
 

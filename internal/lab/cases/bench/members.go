@@ -217,6 +217,7 @@ func (r *membersRun) addPostFigures(period string, phases []memberload.Phase) {
 	r.AddFigure(period+": offered", float64(sum.OfferedCount)/seconds, "posts/s")
 	r.AddFigure(period+": acknowledged", float64(sum.AnsweredCount)/seconds, "posts/s")
 	r.AddFigure(period+": given up", float64(sum.OfferedCount-sum.AcceptedCount)/seconds, "posts/s")
+	r.AddFigure(period+": events for each acknowledged post", float64(sum.EventCount)/float64(max(sum.AnsweredCount, 1)), "events")
 	r.AddFigure(period+": p50 to the creditor's event", float64(sum.GetLatencyMS(0.5)), "ms")
 	r.AddFigure(period+": p99 to the creditor's event", float64(sum.GetLatencyMS(0.99)), "ms")
 	r.AddFigure(period+": p99 in its second half", float64(phases[len(phases)-1].GetLatencyMS(0.99)), "ms")

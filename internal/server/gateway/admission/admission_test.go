@@ -128,6 +128,8 @@ func TestSomeCallsAreAdmittedAtAnyLag(t *testing.T) {
 }
 
 func TestMeterSeesBusyGoroutines(t *testing.T) {
+	// The busy goroutines would take every core from other packages' tests.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	meter, err := newLagMeter()
 	require.NoError(t, err)
 	go meter.receiveProbes(t.Context())
