@@ -80,6 +80,7 @@
 - [Under overload the gateway refuses first](overload.md)
 - [The number of obligations that a leg pays](pair-window.md)
 - [Reveal on every ledger at once](parallel-reveal.md)
+- [Peak memory against release 0.4.0](peak-memory.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
 - [Permissions and a second operator](permissions-and-approvals.md)
 - [The planning goroutine at 420,000 postings a second](planning-goroutine.md)

@@ -45,3 +45,8 @@ Under a heavy load of due debts a restart still replays up to 30 s, because ther
 The run with 12 million failed while it repeated 200,000 invoices: each takes two reads on the applying goroutine, entries took seconds, and the gateway reported itself not ready.
 A chunk with 64 or more such posts now reads them concurrently first. In `BenchmarkDeferral` on four busy cores, three alternating pairs took 15.3, 9.5 and 16.8 us for a repetition before,
 and 6.8, 7.7 and 9.8 us after. At 100 million, the ledger answered 88,000 a second. Files that are not in the page cache were not measured.
+
+## The close
+
+The close of the posts' day reads its journal, at 0.25 us for a post on one core. [That was accepted](incremental-close.md#numbers) at 24 million, but took 27.6 s at 100 million. A reader that has taken four
+blocks of a stream now decodes four at a time. On four busy cores, reading a million posts took 116 to 146 ns each instead of 221 to 287, in six reads each.

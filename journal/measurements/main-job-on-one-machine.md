@@ -30,7 +30,7 @@ All runs had a virtual machine with 32 cores and 80 GiB of free disk, on a host 
 | Failed: huge pages for the executable's code, by `MADV_COLLAPSE` | 0 to 5% of a small cluster in two side-by-side runs, within the noise |
 
 [message-overhead.md](../decisions/message-overhead.md) has the changes that concern light loads. The CPU time for a posting equals that of release 0.4.0, although it now includes the log archive and the
-compression that halves the disk's traffic. Peak memory is about 3 GiB higher in every busy case; the larger headroom of small heaps is one suspect.
+compression that halves the disk's traffic. Peak memory was about 3 GiB higher in every busy case, for [two reasons](../decisions/peak-memory.md).
 
 ## Overload and failover
 
