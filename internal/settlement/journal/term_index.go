@@ -16,6 +16,8 @@ const (
 	bucketCount = 1 << bucketBits
 	// chunkBytes is the size at which a bucket moves to history. One write then indexes 100 to 250 entries.
 	chunkBytes = 512
+	// maxQueuedTermCount terms have about as many cache misses as a processor can overlap.
+	maxQueuedTermCount = 64
 )
 
 // The first bytes of the journal's history keys.
@@ -72,17 +74,38 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	target.lastCursor = cursor
 }
 
-// prefetchBuckets loads the end of every bucket, for a caller that will add a term to most.
-func (x *termIndex) prefetchBuckets(prefetcher *compact.Prefetcher) {
-	const burstCount = 64
-	for buckets := range slices.Chunk(x.buckets, burstCount) {
-		for index := range buckets {
-			if entries := buckets[index].entries; len(entries) > 0 {
-				compact.Prefetch(prefetcher, &entries[len(entries)-1])
-			}
-		}
-		prefetcher.FlushForWriting()
+// queuedTerm is a term that its index still lacks.
+type queuedTerm struct {
+	index *termIndex
+	term  uint64
+}
+
+// queueTerm is addTerm for a term whose bucket is probably not in the cache. If defersChunks, it takes effect at the
+// latest in addQueuedTerms.
+func (w *Writer) queueTerm(x *termIndex, term uint64) {
+	if !w.defersChunks || x.buckets == nil {
+		w.addTerm(x, term)
+		return
 	}
+	compact.PrefetchBounds(&w.termPrefetcher, &x.buckets[term%bucketCount])
+	if w.queuedTerms = append(w.queuedTerms, queuedTerm{x, term}); len(w.queuedTerms) == maxQueuedTermCount {
+		w.addQueuedTerms()
+	}
+}
+
+// addQueuedTerms overlaps the two dependent cache misses of each term with those of the others.
+func (w *Writer) addQueuedTerms() {
+	w.termPrefetcher.FlushForWriting()
+	for _, queued := range w.queuedTerms {
+		if entries := queued.index.buckets[queued.term%bucketCount].entries; len(entries) > 0 {
+			compact.Prefetch(&w.termPrefetcher, &entries[len(entries)-1])
+		}
+	}
+	w.termPrefetcher.FlushForWriting()
+	for _, queued := range w.queuedTerms {
+		w.addTerm(queued.index, queued.term)
+	}
+	w.queuedTerms = w.queuedTerms[:0]
 }
 
 // storeChunks sorts the chunks, because their order depends on the calls of IndexActivity.

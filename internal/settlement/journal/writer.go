@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -28,6 +29,9 @@ type Writer struct {
 	// defersChunks is true if fullChunks wait for the end of the entry, so that adding a record needs no history.
 	defersChunks bool
 	fullChunks   []fullChunk
+	// queuedTerms is empty unless defersChunks. termPrefetcher has the addresses of their buckets.
+	queuedTerms    []queuedTerm
+	termPrefetcher compact.Prefetcher
 	// indexesFirstLegs is true if each claim of a leg with index 0 is indexed by its hashlock.
 	indexesFirstLegs bool
 	// operatorCursor is the last cursor of termOperator.
@@ -127,7 +131,7 @@ func (w *Writer) AddLeg(leg *Leg) {
 	}
 	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY ||
 		w.indexesFirstLegs && leg.State == pb.LegClaimed && leg.LegIndex == 0 {
-		w.addTerm(&w.relayed, getHashlockTerm(&leg.Terms.Hashlock))
+		w.queueTerm(&w.relayed, getHashlockTerm(&leg.Terms.Hashlock))
 	}
 }
 
@@ -168,12 +172,10 @@ func (w *Writer) markActive(first, second uint32) {
 // IndexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
 // depend on when it is called, provided that a call precedes each other term of that index.
 func (w *Writer) IndexActivity() {
-	if len(w.activeAccounts)-w.indexedCount >= bucketCount/2 {
-		w.activity.prefetchBuckets(&w.encoder.prefetcher)
-	}
 	for _, account := range w.activeAccounts[w.indexedCount:] {
-		w.addTerm(&w.activity, uint64(account))
+		w.queueTerm(&w.activity, uint64(account))
 	}
+	w.addQueuedTerms()
 	w.indexedCount = len(w.activeAccounts)
 }
 
@@ -181,9 +183,9 @@ func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - has
 
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
 	w.markActive(debtor, creditor)
-	w.addTerm(&w.closedIDs, hashClosedID(closed.ID))
+	w.queueTerm(&w.closedIDs, hashClosedID(closed.ID))
 	if closed.CounterpartyID != "" && w.hasSearchIndexes {
-		w.addTerm(&w.closedIDs, hashClosedID(closed.CounterpartyID))
+		w.queueTerm(&w.closedIDs, hashClosedID(closed.CounterpartyID))
 	}
 	w.addTerm(&w.closings, getClosingTerm(closed.Sequence, debtor, creditor))
 }

@@ -22,7 +22,7 @@ var unstoredFields = []string{
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
-	"Writer.indexesFirstLegs",
+	"Writer.indexesFirstLegs", "Writer.queuedTerms", "Writer.termPrefetcher",
 	"Writer.indexedCount", "Table.entrySequence", "Table.entryOpenCount", "Partition.output",
 	"Partition.prefetcher", "Partition.allocating", "Partition.attributes", "Partition.probing",
 	"Partition.taskPipeline", "Partition.taskPrefetcher",
