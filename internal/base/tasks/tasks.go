@@ -8,13 +8,15 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/cervane/cervane/internal/base/threads"
 )
 
 const (
 	// maxPollDuration is the time for which an idle goroutine polls. It exceeds the duration of a usual task.
 	maxPollDuration = 250 * time.Microsecond
-	// pollsPerClockRead take about as long as reading the clock.
-	pollsPerClockRead = 256
+	// pollsPerYield take about a microsecond, a few times as long as yielding and reading the clock.
+	pollsPerYield = 4096
 )
 
 // Task is a function that runs once. A nil Task counts as done.
@@ -158,8 +160,8 @@ func (p *Pool) runWorker() {
 
 // pollForChange reports whether p.changeCount has left changeCount within maxPollDuration.
 func (p *Pool) pollForChange(changeCount uint64) bool {
-	for start := time.Now(); time.Since(start) < maxPollDuration; {
-		for range pollsPerClockRead {
+	for start := time.Now(); time.Since(start) < maxPollDuration; threads.YieldCore() {
+		for range pollsPerYield {
 			if p.changeCount.Load() != changeCount {
 				return true
 			}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/netting/sweep"
@@ -256,6 +257,7 @@ func (f *Finder) lockCommits() {
 	for attemptCount := 1; !f.commitMutex.TryLock(); attemptCount++ {
 		if attemptCount%spinAttemptCount == 0 {
 			runtime.Gosched()
+			threads.YieldCore()
 		}
 	}
 }
