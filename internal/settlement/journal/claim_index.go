@@ -15,6 +15,8 @@ const (
 	claimBlockBits = 10
 	// maxPendingClaims bounds the linear search of a look-up to a few microseconds.
 	maxPendingClaims = 4096
+	// usualRunBytes suits a busy ledger, whose pending claims are spread over about 100 blocks.
+	usualRunBytes = 256
 	// maxCachedClaimBlocks take 2 MiB, and cover the cycles that a shard can have in flight.
 	maxCachedClaimBlocks = 256
 )
@@ -66,7 +68,7 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 		if current == nil || current.first != block {
 			current = runByBlock[block]
 			if current == nil {
-				current = &run{first: block, entries: make([]byte, 0, 4<<claimBlockBits)}
+				current = &run{first: block, entries: make([]byte, 0, usualRunBytes)}
 				runByBlock[block], runs = current, append(runs, current)
 			}
 		}
