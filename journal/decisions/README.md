@@ -117,4 +117,5 @@
 - [The pace of a value date](value-date-release.md)
 - [A ledger backed by a vault](vault.md)
 - [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
+- [A ledger's workers on a full machine](workers-on-a-full-machine.md)
 - [The shape of generated traffic](workload-shape.md)
