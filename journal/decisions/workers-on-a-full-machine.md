@@ -40,7 +40,7 @@ So on one machine the loop is no separate limit. It fills at the rate at which t
 |---|---|---|
 | Prefetch the buckets of the journal's term indexes in groups of 64, and allocate 256 bytes instead of 4 KiB for a run of claims | `BenchmarkMarket/serial` with 2 million debts, old and new at once on one core: 10.04, 11.38 and 10.34 us of CPU time against 9.70, 11.53 and 9.71. The two were not timed apart | Kept |
 | `sched_yield` while a ledger's worker or a finder's polls, because the awaited thread may be queued on the same core | The finders' CPU time for a settled cycle at 390,000 postings/s, alternately: 24.2, 20.2 and 20.0 us against 20.0, 16.6 and 17.9 | Kept |
-| Time workers against serial execution each second, and pause them unless they save 15% | None. On a contended machine more threads win a larger share of the cores, so the trials seldom failed: workers still ran in 87 to 99% of the loop's time | Reverted; see GATING |
+| Time workers against serial execution each second, and pause them unless they save 15% | None. On a contended machine more threads win a larger share of the cores, so the trials seldom failed: workers still ran in 87 to 99% of the loop's time | Reverted; commit 3845411c has it |
 | Workers that poll for the whole entry, or that start sooner | None; see the second table | Not kept |
 
 Both kept changes together, in clusters that ran at the same time as the old code: 81.4 and 82.6 us a posting against 70.8 and 75.9 on five overloaded cores, with a lower p99. On 32 cores that five clusters and the host overloaded,
