@@ -55,6 +55,8 @@ and that no close begins while ledger 2 and shard 1 are both down.
 - A stale copy could close a date too early. `SetCloseSchedule` therefore succeeds only once ledger 2 has the copy, or shard 1 has the schedule's time, which stops scheduled closes on an older copy.
 - Ledger 2 records gaps in its own time. Ledger 1's confirmation clears them, so after an outage of the whole cluster without ledger 1, dates close only by command.
 - Only ledger 1 adds a ledger to a day, because its index lists the day's ledgers for an export. It records the operator's action when it begins the day, so late.
+- A ledger that had the proposed date first answered that it was decided, even if another day lay between it and the previous date. A gateway with an outdated calendar then began it on a ledger 1 that had missed both,
+  which could never add the skipped day, and every close failed from then on. The ledger now refuses that proposal (`TestOutdatedCalendarSkipsNoDateOnLedger1`).
 - The copy first had the number of ledgers too. That was redundant: an addition is announced to every earlier ledger.
 
 **Tests.** `standby_test.go` in `internal/settlement/closing`, `TestRivalClosesGiveEveryLedgerTheSameDays` in the simulation, and `TestLedgersCloseWhileLedger1IsDown`.

@@ -107,6 +107,23 @@ func TestLedgerThatHasMissedTwoClosesBeginsNoneAlone(t *testing.T) {
 	f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
 }
 
+func TestOutdatedCalendarSkipsNoDateOnLedger1(t *testing.T) {
+	f := newFixture(t)
+	outage := f.startStandbyOutage(1)
+	outdated := f.readCalendar()
+	for _, date := range []uint32{monday, monday + 1} {
+		if err := outage.closeReachableLedgers(date); err != nil {
+			t.Fatal(err)
+		}
+	}
+	outage.downLedger = 0
+	_, err := outdated.BeginClose(t.Context(), outage, &pb.LedgerDay{Date: monday + 1, PayDue: true})
+	outage.endOutage()
+	f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+	f.requireLedgerPhases(monday+1, pb.DayClosed, pb.DayClosed)
+	requireErrorText(t, err, "no decision on date=2027-01-05")
+}
+
 func TestAddedStandbyLedgerKnowsTheLastCloseWithoutIt(t *testing.T) {
 	f := newFixture(t)
 	allLedgers := f.ledgers

@@ -29,7 +29,7 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	switch kind := command.GetDay().GetKind().(type) {
 	case *pb.DayCommand_Advance:
 		if previousDate := command.GetDay().ProposedAfterDate; previousDate != nil &&
-			l.version >= machine.VersionCloseProposals && l.days.FindDay(kind.Advance.GetDate()) == nil {
+			l.version >= machine.VersionCloseProposals && !l.hasBegunAfter(*previousDate, kind.Advance.GetDate()) {
 			return l.proposeClose(pb.NewCloseProposal(*previousDate, kind.Advance))
 		}
 		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)

@@ -40,6 +40,12 @@ func (l *Ledger) storeTimeZone(zone *pb.TimeZone) *pb.LedgerResult {
 	return accepted
 }
 
+// hasBegunAfter reports whether date is the first day after previousDate. If a later day counted as the decision on a
+// proposal, the other ledger would skip the days between.
+func (l *Ledger) hasBegunAfter(previousDate, date uint32) bool {
+	return l.days.FindDay(date) != nil && l.days.FindPreviousDay(date).GetDate() <= previousDate
+}
+
 // proposeClose answers with the first proposal for the previous date. Package closing describes the decision.
 func (l *Ledger) proposeClose(proposal *pb.CloseProposal) *pb.LedgerResult {
 	stored := l.days.GetCloseProposal()
