@@ -322,12 +322,50 @@ func TestMachinesRenewExpiredCertificates(t *testing.T) {
 
 func TestGroupResumesAfterARebootDuringARepair(t *testing.T) {
 	t.Parallel()
-	t.Run("without a log archive", func(t *testing.T) { rebootDuringRepair(t, "", 0) })
-	t.Run("successor loads the archive's copy", func(t *testing.T) { rebootDuringRepair(t, "5", 1) })
+	forEachStalledRepair(t, func(t *testing.T, started *deployment.Deployment, _ []config.NodeID) {
+		requireNoError(t, started.StartMachine(started.GetHost("1")))
+	})
 }
 
-// rebootDuringRepair replaces machine 1 with machine 4, reboots machine 2 before the successors start, and then starts machine 1.
-func rebootDuringRepair(t *testing.T, archiveHosts string, archiveCount int) {
+// The steps are those of docs/guides/recovery.md for a successor that no controller withdraws.
+func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
+	t.Parallel()
+	forEachStalledRepair(t, func(t *testing.T, started *deployment.Deployment, ids []config.NodeID) {
+		lost, successor := started.GetHost("1"), started.GetHost("4")
+		started.KillMachine(successor)
+		clustertest.WaitUntil(t, func() error {
+			if statuses := started.GetNodeStatuses(t.Context(), ids); len(statuses) > 0 {
+				return fmt.Errorf("%d successors still run", len(statuses))
+			}
+			return nil
+		})
+		requireNoError(t, started.StartMachine(lost))
+		for _, id := range slices.DeleteFunc(ids, func(id config.NodeID) bool { return !id.Role.IsReplicated() }) {
+			var retired []string
+			clustertest.WaitUntil(t, func() error {
+				if retired, _ = filepath.Glob(started.GetMachinePath(lost, "data", "retired", id.String()+"-*")); len(retired) != 1 {
+					return fmt.Errorf("node=%s has retired_directories=%q, expected one", id, retired)
+				}
+				return nil
+			})
+			target := started.GetMachinePath(successor, "data", id.String())
+			requireNoError(t, errors.Join(os.RemoveAll(target), os.Rename(retired[0], target), os.Remove(filepath.Join(target, machines.GenerationFileName))))
+		}
+		requireNoError(t, started.StartMachine(successor))
+	})
+}
+
+// resumeStalledRepair gets the IDs of the nodes that machine 4 has taken over from machine 1, which is stopped.
+type resumeStalledRepair func(t *testing.T, started *deployment.Deployment, ids []config.NodeID)
+
+func forEachStalledRepair(t *testing.T, resume resumeStalledRepair) {
+	t.Run("without a log archive", func(t *testing.T) { rebootDuringRepair(t, "", 0, resume) })
+	t.Run("successor loads the archive's copy", func(t *testing.T) { rebootDuringRepair(t, "5", 1, resume) })
+}
+
+// rebootDuringRepair replaces machine 1 with machine 4, and reboots machine 2 before the successors start. After resume, it
+// requires that ledger 1 has lost nothing.
+func rebootDuringRepair(t *testing.T, archiveHosts string, archiveCount int, resume resumeStalledRepair) {
 	t.Parallel()
 	started, api := startDeployment(t, "1 2 3", archiveHosts, "",
 		"ledger_count=1", fmt.Sprint("archive_count=", archiveCount), "gateway_count=3", "repair_delay=0s")
@@ -353,7 +391,7 @@ func rebootDuringRepair(t *testing.T, archiveHosts string, archiveCount int) {
 		return nil
 	})
 
-	requireNoError(t, started.StartMachine(lost))
+	resume(t, started, ids)
 	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
 	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
 		t.Errorf("balance = %d, expected 200", balance)
