@@ -18,6 +18,8 @@ type backupReport struct {
 	CapturedAt time.Time `json:"captured_at"`
 	// Directory is empty if nothing was written.
 	Directory string `json:"directory,omitempty"`
+	// JoinTokens has the token of each host of a cluster that is restored for separate machines.
+	JoinTokens map[string]string `json:"join_tokens,omitempty"`
 }
 
 func newClusterBackupCommand() *cobra.Command {

@@ -35,11 +35,12 @@ Keep DIRECTORY private: it holds the keys that sign certificates and tokens.`,
 		if err != nil {
 			return err
 		}
-		joinCommands, err := describeJoinCommands(command, arguments[0])
+		tokensByHost, joinCommands, err := issueJoinTokens(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		return printPlacement(command, created, joinCommands)
+		result := map[string]any{"nodes": groupNodeNamesByHost(created), "join_tokens": tokensByHost}
+		return printPlacementResult(command, result, created, joinCommands)
 	}
 	return command
 }
@@ -66,18 +67,28 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 	return deployment
 }
 
-// printPlacement prints each host's nodes, then what the operator does next.
-func printPlacement(command *cobra.Command, placed *config.Cluster, nextStep string) error {
-	defer reportArchivePlacement(command, placed)
-	defer reportSiteRisks(command, placed)
-	machines, namesByHost := placed.ListMachines(), map[string][]string{}
-	for _, machine := range machines {
+func groupNodeNamesByHost(placed *config.Cluster) map[string][]string {
+	namesByHost := map[string][]string{}
+	for _, machine := range placed.ListMachines() {
 		namesByHost[machine.Host] = []string{}
 		for _, node := range placed.ListNodesOn(machine.Host) {
 			namesByHost[machine.Host] = append(namesByHost[machine.Host], node.ID.String())
 		}
 	}
-	return printResult(command, namesByHost, func(writer io.Writer) {
+	return namesByHost
+}
+
+// printPlacement prints each host's nodes, then what the operator does next.
+func printPlacement(command *cobra.Command, placed *config.Cluster, nextStep string) error {
+	return printPlacementResult(command, groupNodeNamesByHost(placed), placed, nextStep)
+}
+
+// printPlacementResult is printPlacement with jsonResult as the output of --json.
+func printPlacementResult(command *cobra.Command, jsonResult any, placed *config.Cluster, nextStep string) error {
+	defer reportArchivePlacement(command, placed)
+	defer reportSiteRisks(command, placed)
+	machines, namesByHost := placed.ListMachines(), groupNodeNamesByHost(placed)
+	return printResult(command, jsonResult, func(writer io.Writer) {
 		fmt.Fprintln(writer, "HOST\tNODES")
 		for _, machine := range machines {
 			emptyText := map[bool]string{false: "none (spare)", true: "none (drained)"}[machine.IsDrained]

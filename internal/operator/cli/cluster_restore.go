@@ -53,7 +53,7 @@ of "cluster init" default to those of the cluster that was backed up.`,
 			}
 			report.Directory, isArchived = arguments[1], restored.Settings.ArchiveCount > 0
 			if len(deployment.Hosts) > 0 {
-				if joinCommands, err = describeJoinCommands(command, arguments[1]); err != nil {
+				if report.JoinTokens, joinCommands, err = issueJoinTokens(command.Context(), arguments[1]); err != nil {
 					return err
 				}
 				joinCommands += "\n"

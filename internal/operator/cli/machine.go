@@ -49,28 +49,28 @@ a machine that was installed again.`,
 	return command
 }
 
-// describeJoinCommands issues a token for each machine of the new cluster in directory.
-func describeJoinCommands(command *cobra.Command, directory string) (string, error) {
-	if isJSONRequested(command) {
-		return "", nil
-	}
+// issueJoinTokens returns, by host, a token for each machine of the new cluster in directory, and the text that tells the
+// operator how to use them.
+func issueJoinTokens(ctx context.Context, directory string) (tokensByHost map[string]string, instructions string, _ error) {
 	access, err := cluster.Open(directory)
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
 	defer access.Close()
 	var hosts []string
 	for _, machine := range access.Config.ListMachines() {
 		hosts = append(hosts, machine.Host)
 	}
-	tokens, err := access.AddMachines(command.Context(), hosts, machines.DefaultTokenLifetime)
+	tokens, err := access.AddMachines(ctx, hosts, machines.DefaultTokenLifetime)
+	tokensByHost = map[string]string{}
 	var text strings.Builder
 	for index, token := range tokens {
+		tokensByHost[hosts[index]] = token
 		fmt.Fprintf(&text, "As root on %s:\n  cervane machine join %s\n", hosts[index], token)
 	}
 	fmt.Fprintf(&text, `Then run "cervane cluster bootstrap" here. The tokens expire in %s; "cervane machine add HOST" prints another.`,
 		machines.DefaultTokenLifetime)
-	return text.String(), err
+	return tokensByHost, text.String(), err
 }
 
 func newMachineListCommand() *cobra.Command {
