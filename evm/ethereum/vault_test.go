@@ -1,6 +1,7 @@
 package ethereum_test
 
 import (
+	"errors"
 	"math/big"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cervane/cervane/evm/chain/chaintest"
 	"github.com/cervane/cervane/evm/ethereum/anviltest"
 	"github.com/cervane/cervane/internal/base/require"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestConformance(t *testing.T) {
@@ -42,5 +44,32 @@ func TestReplacedAttestorsSignatureCeasesToCount(t *testing.T) {
 	require.NoError(t, vault.ExecuteTransaction(ctx, successor, "signPayouts", payout...))
 	if balance := h.ReadBalance(recipient); balance != 40 {
 		t.Errorf("balance=%d, expected 40", balance)
+	}
+}
+
+func TestPayoutsFitANodesFeeCapAfterManyReplacements(t *testing.T) {
+	t.Parallel()
+	h, ctx := anviltest.Start(t), t.Context()
+	payouts := make([]*pb.Payout, 50)
+	for index := range payouts {
+		payouts[index] = &pb.Payout{Address: h.NewAddress(), OrderedTotal: 1}
+	}
+	h.SendDeposit("alice", int64(len(payouts)))
+	h.MineBlock()
+	first, second := h.OpenAdapter(0), h.OpenAdapter(1)
+	// Each replacement raises the fee by an eighth.
+	for range 45 {
+		h.DropTransactions()
+		require.NoError(t, first.SubmitPayouts(ctx, 0, payouts))
+	}
+	// At any fee, a transaction has at least one payout.
+	for range len(payouts) + 1 {
+		h.MineBlock()
+		require.NoError(t, errors.Join(first.SubmitPayouts(ctx, 0, payouts), second.SubmitPayouts(ctx, 0, payouts)))
+	}
+	for _, payout := range payouts {
+		if balance := h.ReadBalance(payout.Address); balance != 1 {
+			t.Fatalf("address=%s has balance=%d, expected 1", payout.Address, balance)
+		}
 	}
 }

@@ -31,6 +31,7 @@ The membership is looked up by the gateway, outside the digest on which the atte
 Each attestor sends its own transaction with cumulative totals, and the contract pays up to the second-highest. That costs more gas than one transaction with two signatures, but the attestors need no channel between them,
 share no nonce, and sign no message that another chain could accept. The contract returns how much a call would change, so an attestor simulates first and sends nothing useless.
 A failed transfer is skipped. It gets a fixed amount of gas, because an estimate would otherwise find the least gas at which the call succeeds by skipping it.
+The gas limit times the fee cap stays within 1 ether, the default of Geth's `--rpc.txfeecap`, which Anvil lacks. With a fixed batch of 50, Geth would have refused every fee cap above 70 gwei, and each refusal raised it further.
 
 Totals make a repetition harmless, but a ledger that forgot a withdrawal could pay the same funds to another address. So a gateway lists payouts only if a leader that is attached to the log archive has applied
 the state that it read, with no accepted loss since. A restore or an accepted loss can still go back further.

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/cervane/cervane/evm/chain"
@@ -86,6 +87,8 @@ func (h *Harness) filterRequest(writer http.ResponseWriter, request *http.Reques
 	switch isLogQuery := query.Method == "eth_getLogs"; {
 	case h.IsDown.Load():
 		writer.WriteHeader(http.StatusServiceUnavailable)
+	case query.Method == "eth_sendRawTransaction" && exceedsFeeCap(body):
+		fmt.Fprintf(writer, `{"jsonrpc": "2.0", "id": %s, "error": {"code": -32000, "message": "tx fee exceeds the configured cap"}}`, query.ID)
 	case isLogQuery && query.Params[0].ToBlock-query.Params[0].FromBlock >= maxLogBlocks:
 		fmt.Fprintf(writer, `{"jsonrpc": "2.0", "id": %s, "error": {"code": -32005, "message": "the range is too large"}}`, query.ID)
 	case isLogQuery && h.areLogsOmitted.Load():
@@ -98,6 +101,14 @@ func (h *Harness) filterRequest(writer http.ResponseWriter, request *http.Reques
 		return true
 	}
 	return false
+}
+
+// exceedsFeeCap applies the default of Geth's --rpc.txfeecap, which Anvil lacks, to the body of eth_sendRawTransaction.
+func exceedsFeeCap(body []byte) bool {
+	var query struct{ Params [1]hexutil.Bytes }
+	var transaction types.Transaction
+	return json.Unmarshal(body, &query) == nil && transaction.UnmarshalBinary(query.Params[0]) == nil &&
+		transaction.Cost().Cmp(big.NewInt(params.Ether)) > 0
 }
 
 func (h *Harness) requireCall(method string, arguments ...any) {
