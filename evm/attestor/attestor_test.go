@@ -3,6 +3,7 @@ package attestor_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,6 +52,28 @@ func TestOneFalseAttestorNeitherIssuesNorBlocksFunds(t *testing.T) {
 	if violations := f.listViolations(); len(violations) > 0 {
 		t.Errorf("violations=%q, expected none", violations)
 	}
+}
+
+func TestOperatorReturnsAMisspeltDepositThatPrecedesTheIncarnation(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "replica_count=1", "finder_count=0")
+	f.chain.SendDeposit("alcie", 7)
+	f.chain.FinalizeBlocks()
+	f.startAttestor(0)
+	f.startAttestor(1)
+	f.mineUntil(f.checkDrained)
+	accounts, err := f.Operator.ListAccounts(t.Context(), &pb.ListAccountsRequest{Ledger: 1})
+	isCredited := func(account *pb.Account) bool { return account.Participant == "alcie" && account.Balance == 7 }
+	if !slices.ContainsFunc(accounts.GetAccounts(), isCredited) || f.IsMember(t, "alcie") {
+		t.Fatalf("accounts={%v} with error=%v, expected balance=7 for alcie, which is no member", accounts, err)
+	}
+	recipient := f.chain.NewAddress()
+	require.NoError(t, f.requestWithdrawal("alcie", "return", recipient, 7))
+	f.mineUntil(f.checkDrained)
+	if balance, violations := f.chain.ReadBalance(recipient), f.listViolations(); balance != 7 || len(violations) > 0 {
+		t.Errorf("balance=%d with violations=%q, expected 7 and none", balance, violations)
+	}
+	f.RequireAudit(t)
 }
 
 func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {
