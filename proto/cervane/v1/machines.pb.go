@@ -105,7 +105,8 @@ type ClusterState struct {
 	// By node name.
 	Moves map[string]*NodeMove `protobuf:"bytes,10,rep,name=moves" json:"moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By the key of the authority that has proposed the state. It covers the deterministic encoding of the other fields,
-	// so a new field needs a higher number than every present one.
+	// in which an older release keeps unknown fields last and as received. So a field that a later release adds, here or in
+	// a nested message, needs a higher number than every present one, and can contain no map and no oneof.
 	Signature []byte `protobuf:"bytes,11,opt,name=signature" json:"signature,omitempty"`
 	// The digests of the keys and the bundles of authorities that have been replaced. None may be published again.
 	RetiredDigests [][]byte `protobuf:"bytes,12,rep,name=retired_digests,json=retiredDigests" json:"retired_digests,omitempty"`
