@@ -30,6 +30,31 @@ equal latency. `idle` took 0.79 and 0.70 in one pair. So both targets are still 
 Raw socket calls had been rejected, because the monitor thread also preempts. It still wakes at the next timer, and Raft always has one, so a long
 query on a node with one thread delays a message at most until Raft's next deadline.
 
+## An idle cluster's messages, by source
+
+A counter in the codec, for 10 s of the standard profile on five cores of a busy machine. The second column follows the change below.
+
+| Messages a second | Before | After |
+|---|---|---|
+| Raft and the members' questions, ledgers | 1,108 | 829 |
+| Raft and questions, shard; the finders' lease, with its replies | 100; 40 | 99; 40 |
+| The watchers' polls, with their answers | 381 | 364 |
+| Linearizable polls of the ledgers, with their answers: revocations, the close, moves, trades, refusals, the finders' clocks, the shard | 298 | 289 |
+| Heartbeats of the three subscribers | 206 | 225 |
+| The log archive | 213 | 223 |
+| Probes of a route that has been silent for 250 ms, with their answers | about 380 | about 10 |
+| All | 2,754 | 2,102 |
+
+Five of those polls had their own phase, so each took its own quorum round, which woke the leader and both followers. They now run at multiples of their
+period. The probes depend on the machine's other load, and their fall is no gain of that change.
+
+Side by side, one run each, that took 825 to 727 ms of CPU time a second with the data in memory, and 806 to 823 on a disk that other work kept busy. On a quiet machine, `idle` gave 0.8, 0.6 and 0.6 cores
+before and 0.6 three times after, to one decimal place. **So no gain is shown there, and the target of 0.2 cores is missed.**
+
+No source is large. The leaders have 43% of the time, the followers 27%, the shard 13%, the finders 9%, and the archive and the gateway 4 to 5% each. A follower alone takes 7 to 9 ms a second, for six entries with
+their syncs, its questions and the read rounds, in 75 to 115 context switches. **The 28 followers together therefore exceed the target.** They cannot get fewer entries: a follower deposes its leader after twice the longest gap, from 300 ms on,
+and the routes' probes and the shard's view of the ledgers count on the same entries.
+
 ## Not built
 
 | Idea | Why not |
