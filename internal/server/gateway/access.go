@@ -66,7 +66,7 @@ func (g *Gateway) admitCall(parent context.Context, token, method string) (ctx c
 // scheduleCall precedes admitCall. It calls resume, which must not block, when the gateway has capacity for the call, or with
 // its refusal. It never blocks, so an overload creates no session, context or goroutine.
 func (g *Gateway) scheduleCall(token, method string, isFramed, isBacklog bool, resume func(refusal *pb.Error)) {
-	if quota.IsUrgentMethod(method) || g.admission.TryAdmitCall() {
+	if quota.IsUrgentMethod(method) || !isBacklog && g.admission.TryAdmitCall() {
 		resume(nil)
 		return
 	}

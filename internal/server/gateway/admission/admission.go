@@ -35,6 +35,8 @@ type Controller struct {
 	heldCounts map[string]int
 	// refusalsPaidAt is the time from which the refusals so far of each kind are within their rate.
 	refusalsPaidAt [callKindCount]time.Time
+	// backlogResumeAt is the time from which calls of KindBacklog are admitted again.
+	backlogResumeAt time.Time
 	// isReleasing is true while releaseHeldCalls runs.
 	isReleasing bool
 }

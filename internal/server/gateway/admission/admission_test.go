@@ -33,7 +33,7 @@ func newTestController(t *testing.T) (*Controller, *atomic.Int64) {
 func startCall(controller *Controller, call Call) <-chan *pb.Error {
 	refusals := make(chan *pb.Error, 1)
 	call.Resume = func(refusal *pb.Error) { refusals <- refusal }
-	if controller.TryAdmitCall() {
+	if call.Kind != KindBacklog && controller.TryAdmitCall() {
 		call.Resume(nil)
 	} else {
 		controller.HoldCall(call)
@@ -311,6 +311,24 @@ func TestStreamHasPrecedenceBesideItsMembersResentCalls(t *testing.T) {
 		lag.Store(int64(maxStreamLag / 2))
 		if shares, _ := measureAdmission(controller, time.Second, Call{}, Call{Kind: KindEventStream, RunningCount: 16}); shares[1] != 1 {
 			t.Errorf("streams have admitted_share=%.2f, expected 1", shares[1])
+		}
+	})
+}
+
+func TestBacklogWaitsAfterANewCallHasWaited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		lag.Store(int64(time.Hour))
+		time.AfterFunc(2*maxWaitBesideBacklog, func() { lag.Store(0) })
+		if err := <-startCall(controller, Call{}); err != nil {
+			t.Fatalf("the new call has error={%v}, expected none", err)
+		}
+		startTime := time.Now()
+		for _, expectsRefusal := range []bool{true, false} {
+			if err := <-startCall(controller, Call{Kind: KindBacklog}); (err != nil) != expectsRefusal {
+				t.Errorf("after %s the backlog has error={%v}, expected one only within %s", time.Since(startTime), err, backlogDelay)
+			}
 		}
 	})
 }

@@ -29,6 +29,10 @@ const (
 	// maxCallsBesideStream, because it arrives after a gateway's failure together with the calls that failed there.
 	maxPreferredCalls, maxCallsBesideStream = 4, 32
 
+	// No call of the backlog is admitted for backlogDelay after another call has waited for maxWaitBesideBacklog. The events
+	// of a post follow it by up to a second, so the lag shows too late that the backlog has taken the others' capacity.
+	maxWaitBesideBacklog, backlogDelay = 100 * time.Millisecond, time.Second
+
 	// A refusal asks for a pause that grows from minPause to maxPause while those of its kind exceed these rates for each
 	// thread. They then take about 5% of its time. One over HTTP costs half as much as a post.
 	framedRefusalsPerSecond, httpRefusalsPerSecond = 750, 150
@@ -76,6 +80,7 @@ type heldCall struct {
 }
 
 // TryAdmitCall reports whether a call may start at once. Otherwise the caller passes it to HoldCall, unless it is exempt.
+// A call of KindBacklog goes to HoldCall directly.
 func (c *Controller) TryAdmitCall() bool {
 	if c.guaranteedCalls.takeToken() {
 		return true
@@ -152,7 +157,10 @@ func (c *Controller) takeDecidedCalls() (admitted, expired []Call, hasMore bool)
 		for ; len(queue) > 0; queue[0], queue = (heldCall{}), queue[1:] {
 			oldest := queue[0]
 			hasPrecedence := priority == priorityEventStream && lag < maxStreamLag && len(admitted) < maxCallBurst*c.threadCount
-			if hasPrecedence || c.spendBudgetLocked(lag) {
+			if priority != priorityBacklog && oldest.expiresAt.Sub(now) < holdDuration-maxWaitBesideBacklog {
+				c.backlogResumeAt = now.Add(backlogDelay)
+			}
+			if hasPrecedence || (priority != priorityBacklog || now.After(c.backlogResumeAt)) && c.spendBudgetLocked(lag) {
 				admitted = append(admitted, oldest.Call)
 			} else if !now.Before(oldest.expiresAt) {
 				expired = append(expired, oldest.Call)
