@@ -40,7 +40,7 @@
 - [What a finder loads, and how it starts](finder-start.md)
 - [A finder's takeover under load](finder-takeover.md)
 - [Flat events, the relay and two thin SDKs](flat-events.md)
-- [A framed protocol for members' calls](framed-protocol.md) (known issue)
+- [A framed protocol for members' calls](framed-protocol.md)
 - [Funding advice](funding-advice.md)
 - [The gateway's data path](gateway-data-path.md)
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
@@ -76,7 +76,7 @@
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
-- [Recovering from members' overload, and from a gateway's failure](overload-recovery.md)
+- [Recovering from members' overload, and from a gateway's failure](overload-recovery.md) (known issue)
 - [Under overload the gateway refuses first](overload.md)
 - [The number of obligations that a leg pays](pair-window.md)
 - [Reveal on every ledger at once](parallel-reveal.md)

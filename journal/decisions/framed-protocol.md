@@ -81,6 +81,8 @@ A post costs 315 µs. Writes to members are 30% of that, distributing events 15%
 
 ## Still open
 
+[The work on recovery](overload-recovery.md) took up the first two.
+
 - An overload outlasts its cause. Clients retry their backlog for 15 s, and a post then has 16 events, so the capacity is 16,000 to 18,000 posts/s, with
   37% of the time in distributing events. The gateways stay responsive, and catch up within seconds of the last retry.
 - The benchmark kills a gateway while that backlog lasts. Resuming streams then took 55 to 60% of a gateway, nearly all of it in scanning the window's records, which are
