@@ -27,3 +27,6 @@ The window is still a function of the open obligations, and no snapshot stores i
 | 250 | 3.3, 5.9, 2.8 | 1.1, 1.3, 1.0 |
 
 The machine is saturated at that rate, which explains the rest. By proportion, the busiest pair of `tiered` now reaches the limit near 1.25 million postings/s, three times the capacity of its ledger.
+
+A market of three dealers shows the limit on a small machine: `cervane bench tiered --dealers 3 --participants 5000 --dealer-dealer-share 0.6 --ledger-skew 4 --rate 15000 --duration 20s --seed 9`. In one run of each, at the
+same time and with the live audit, the p99 fell from 13.4 to 0.62 s, and the maximum from 20.1 to 0.97 s. A pair that posts more than 250 debts in each round trip still falls behind, as [netting.md](../../docs/concepts/netting.md#limits) says.

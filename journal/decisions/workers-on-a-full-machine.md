@@ -45,5 +45,7 @@ So on one machine the loop is no separate limit. It fills at the rate at which t
 
 Both kept changes together, in clusters that ran at the same time as the old code: 81.4 and 82.6 us a posting against 70.8 and 75.9 on five overloaded cores, with a lower p99. On 32 cores that five clusters and the host overloaded,
 they took 136.3, 129.3 and 137.7 us against 138.5, 123.3 and 133.9, with a p99 that was 1.4 to 2.2 times as high. The old code started first in all three of those runs.
+So a yield might lose the core to a busy neighbour. `cervane bench competing-load --rate 40000 --duration 24s --set replica_count=1` does not show that: alternately on five shared cores, its p99 was
+1,172, 1,346 and 1,216 ms before, and 1,182, 1,213 and 1,161 ms after.
 
 Thread priorities and affinity were not tried. An unprivileged process can only lower its priority, which would favour other programs over the cluster, and a node does not know which cores its neighbours use.
