@@ -6,3 +6,6 @@ import "github.com/cervane/cervane/internal/base/dnscache"
 func (c *Client) SetLookupFunc(lookupHost dnscache.LookupFunc) {
 	c.transport.names = dnscache.New(lookupHost)
 }
+
+// GetWriteLedger is getWriteLedger.
+var GetWriteLedger = getWriteLedger

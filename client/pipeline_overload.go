@@ -121,5 +121,6 @@ func getWriteLedger(write *pb.Write) uint32 {
 	return max(write.GetAmend().GetLedger(), write.GetCancel().GetLedger(), write.GetPay().GetLedger(),
 		write.GetHold().GetLedger(), write.GetTransfer().GetLedger(), write.GetDeposit().GetLedger(),
 		write.GetWithdraw().GetLedger(), write.GetConfirm().GetLedger(), write.GetSettings().GetLedger(),
-		getTradeKey(write).GetLedger())
+		write.GetRequestWithdrawal().GetLedger(), write.GetDecideWithdrawal().GetLedger(), write.GetDecideApproval().GetLedger(),
+		write.GetSetApprovalThreshold().GetLedger(), getTradeKey(write).GetLedger())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -206,5 +207,20 @@ func TestUnansweredSubmissionsHoldNoLaterOneAfterARefusal(t *testing.T) {
 	case <-gateway.allReceived:
 	case <-time.After(20 * time.Second):
 		t.Fatalf("the gateway received fewer than %d submissions", slowCycleCount)
+	}
+}
+
+func TestEveryWriteWithALedgerWaitsInThatLedgersOverloadQueue(t *testing.T) {
+	t.Parallel()
+	const expectedLedger = 3
+	kinds := (&pb.Write{}).ProtoReflect().Descriptor().Fields()
+	for index := range kinds.Len() {
+		write, kind := &pb.Write{}, kinds.Get(index)
+		if field := kind.Message().Fields().ByName("ledger"); field != nil {
+			write.ProtoReflect().Mutable(kind).Message().Set(field, protoreflect.ValueOfUint32(expectedLedger))
+			if ledger := client.GetWriteLedger(write); ledger != expectedLedger {
+				t.Errorf("kind=%s has ledger=%d, expected %d", kind.Name(), ledger, expectedLedger)
+			}
+		}
 	}
 }
