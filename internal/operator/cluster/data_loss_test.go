@@ -121,18 +121,13 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 			started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "archive_count=0")
 			api, copies := started.NewOperatorClient(), t.TempDir()
 			depositOnFirstLedger(t, api, "first")
-			release := killNodes(started, firstLedgerIDs)
-			for _, id := range firstLedgerIDs {
-				directory := started.GetDataDirectory(id)
-				require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(directory)))
-			}
-			release()
+			copyFirstLedgerData(t, started, copies)
 			waitForWatermark(t, started, api, depositOnFirstLedger(t, api, "second").GetTimeMs())
 
 			killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool {
 				return id.Role == witnessRole || slices.Contains(firstLedgerIDs, id)
 			}))
-			release = killNodes(started, firstLedgerIDs)
+			release := killNodes(started, firstLedgerIDs)
 			for _, id := range firstLedgerIDs {
 				directory := started.GetDataDirectory(id)
 				require.NoError(t, os.RemoveAll(directory))
@@ -194,4 +189,14 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	_, err = group.QueryLinearizable(ctx,
 		pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}))
 	require.NoError(t, err)
+}
+
+// copyFirstLedgerData stops the replicas of ledger 1 while it copies each one's data to a subdirectory of directory.
+func copyFirstLedgerData(t *testing.T, started *clustertest.Cluster, directory string) {
+	t.Helper()
+	release := killNodes(started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.CopyFS(filepath.Join(directory, id.String()), os.DirFS(started.GetDataDirectory(id))))
+	}
+	release()
 }

@@ -131,15 +131,10 @@ func TestRollbackIsNoticedByAWitnessThatStartsSlowly(t *testing.T) {
 			}
 			started := clustertest.Start(t, overrides...)
 			api, copies := started.NewOperatorClient(), t.TempDir()
-			release := killNodes(started, firstLedgerIDs)
-			for _, id := range firstLedgerIDs {
-				directory := started.GetDataDirectory(id)
-				require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(directory)))
-			}
-			release()
+			copyFirstLedgerData(t, started, copies)
 			waitForWatermark(t, started, api, depositOnFirstLedger(t, api, "first").GetTimeMs())
 
-			release = killNodes(started, started.Config.Settings.ListNodeIDs())
+			release := killNodes(started, started.Config.Settings.ListNodeIDs())
 			for _, id := range firstLedgerIDs {
 				require.NoError(t, os.RemoveAll(started.GetDataDirectory(id)))
 				require.NoError(t, os.Rename(filepath.Join(copies, id.String()), started.GetDataDirectory(id)))
