@@ -91,6 +91,10 @@ An unchanged copy without a later term now counts as unused too.
 The controller's observation may be outdated, which then counts as the one lost disk, so a group with two successors withdraws neither. The state keeps a replacement only until its successor is ready:
 otherwise a disk that is wiped months later would get its predecessor's data back.
 
+At first an operator's `node replace` could be withdrawn too while the old machine was still running, as after the loss of only its data. A controller then moved the replica back within a second,
+against the operator's command and during the following `accept-loss`, which stopped the group in 9 of 48 runs of `TestPeerWithAnOldClusterFileJoinsTheSuccessor`. Only a machine that
+was silent at the replacement gets its replica back now.
+
 `fence-successor` passes with 253,000 states and `fence-successor-is-withdrawn` with 704,000. Without the comparison of the bound, or with the withdrawal of an active successor, each loses a commit.
 
 ## A machine that dies during an addition

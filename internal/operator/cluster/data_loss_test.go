@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
@@ -150,6 +151,30 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 			release()
 			waitForDataLoss(t, started.Access, "but the group has committed")
 		})
+	}
+}
+
+// A controller moves a stalled successor back to the predecessor of each recorded replacement.
+func TestReplacementOfANodeOnARunningMachineCannotBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	longtest.SkipIfShort(t)
+	network := reserveLoopbackNetwork(t)
+	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
+	deployment.DataDirectory = t.TempDir()
+	_, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})
+	require.NoError(t, err)
+	startHost(t, directory, network+"1")
+	startHost(t, directory, network+"2")
+	killThirdHostsNodes := startHost(t, directory, network+"3")
+	ctx := newWaitContext(t)
+	access, _ := connectWhenReady(ctx, t, directory)
+
+	killThirdHostsNodes()
+	require.NoError(t, access.ReplaceNodes(ctx, firstLedgerIDs[2:], network+"4"))
+	state, err := machines.LoadState(directory)
+	require.NoError(t, err)
+	if node := state.FindNode(firstLedgerIDs[2]); node.Generation != 1 || state.GetReplacement(*node) != nil {
+		t.Errorf("generation=%d and replacement={%v}, expected 1 and none", node.Generation, state.GetReplacement(*node))
 	}
 }
 

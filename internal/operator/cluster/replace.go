@@ -49,6 +49,10 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 	if err := a.checkNotAwaited(ctx, ids); err != nil {
 		return err
 	}
+	view, err := a.machines.PollJoinedMachines(ctx)
+	if err != nil {
+		return err
+	}
 	return a.changeAdoptedState(ctx, fmt.Sprintf("replaced %v on %s", ids, cmp.Or(host, "their machines")), func(next *machines.State) error {
 		for _, id := range ids {
 			predecessor, err := checked.GetNode(id)
@@ -64,6 +68,10 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 			}
 			if err != nil {
 				return err
+			}
+			// The operator has rejected the data of a machine that answers, so no controller may move the replica back to it.
+			if view.Statuses[predecessor.GetHost()] != nil {
+				delete(next.Replacements, id.String())
 			}
 		}
 		return nil
