@@ -30,3 +30,12 @@ The cases ran alternately on four cores of a busy machine, where the CPU time va
 | Its cores | | 2.9, 2.7, 2.7 | | 2.8, 2.6, 2.6 |
 
 The remaining 1 to 1.7 GiB were not split. They include the memtable while the funding fills it, the archive, and 1.8 MiB in each replica's columnar encoder.
+
+On 32 quiet cores, `tiered --rate 210000 --duration 16s --set shard_count=2 --defer-audit` ran alternately before and after both changes, together with the [earlier snapshots](restart-time.md). Every audit passed.
+The runs are too short to show what those snapshots cost under a lasting load.
+
+| | Before | After |
+|---|---|---|
+| Peak memory, GiB | 16.7, 16.4, 16.4 | 14.4, 14.4, 14.4 |
+| CPU time for a posting, us | 85.4, 71.1, 67.2 | 73.3, 69.5, 66.6 |
+| p99, ms | 1,187, 1,155, 1,147 | 1,155, 1,146, 1,145 |

@@ -50,3 +50,7 @@ and 6.8, 7.7 and 9.8 us after. At 100 million, the ledger answered 88,000 a seco
 
 The close of the posts' day reads its journal, at 0.25 us for a post on one core. [That was accepted](incremental-close.md#numbers) at 24 million, but took 27.6 s at 100 million. A reader that has taken four
 blocks of a stream now decodes four at a time. On four busy cores, reading a million posts took 116 to 146 ns each instead of 221 to 287, in six reads each.
+
+With that, one run of 24 million on 16 cores closed the posts' day in 6.2 s, which still misses 5 s. About 2 s of it are the million statements, and the read is the rest. The ledger restarted in 4.5 and 3.8 s,
+and the finder in 0.6 s: the time follows the distance from the last snapshot, not the debts. An invoice took 15.2 us. An ordinary post again cost more after the invoices, 17.1 us against 10.9; merges
+of rows that were still running and the additional snapshots are untested suspects.

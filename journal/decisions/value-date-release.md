@@ -61,3 +61,9 @@ Afterwards, in a run of 3 million on four cores, the apply loop was 100% busy wi
 | Netted after, s | 79.1 | 114.3 | 63.2 |
 | Slowest unrelated cycle, s | 0.57 | 0.63 | 0.46 |
 | CPU of the ledger, the finder and the shard, s | 177, 236, 49 | 200, 258, 61 | 158, 218, 40 |
+
+With all three changes, one run beside an `open-debts` of 24 million was released after 29.5 s and netted after **54.2 s**, and its slowest unrelated cycle took 0.47 s. The ledger, the finder and the shard
+used 145, 204 and 35 s of CPU. The machine's speed varied by a quarter between runs, so this does not measure the third change alone. No run had three replicas.
+
+What stands in the way of 50 s is the apply loop's serial work. In the profile of 3 million on four cores, a release took 0.8 us on that goroutine and 2.4 us in the four partitions, for which it waits, and
+legs took three quarters of the loop. No function had over an eighth. At 10 million the last phase, of 25 s, was not sampled, so the finder may share that limit.
