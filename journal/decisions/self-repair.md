@@ -95,6 +95,9 @@ At first an operator's `node replace` could be withdrawn too while the old machi
 against the operator's command and during the following `accept-loss`, which stopped the group in 9 of 48 runs of `TestPeerWithAnOldClusterFileJoinsTheSuccessor`. Only a machine that
 was silent at the replacement gets its replica back now.
 
+A withdrawal can still overlap an `accept-loss` when a dead machine returns. The predecessor's data is then one old disk, and a peer has every later commit. In 16 runs with the command 0 to 2.25 s after
+the machine's start, two had both the acceptance and the withdrawal, and none lost one of its 551 to 675 deposits or stopped. No run had a commit that only the predecessor held.
+
 `fence-successor` passes with 253,000 states and `fence-successor-is-withdrawn` with 704,000. Without the comparison of the bound, or with the withdrawal of an active successor, each loses a commit.
 
 ## A machine that dies during an addition
