@@ -13,7 +13,7 @@
 - [One form of leg for moves and trades](cash-legs.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
-- [A close continues without a ledger that is down](close-without-a-ledger.md)
+- [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
 - [A confirmation stores bounds](confirmed-debts.md)

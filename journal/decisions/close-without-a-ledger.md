@@ -57,6 +57,29 @@ and that no close begins while ledger 2 and shard 1 are both down.
 - Only ledger 1 adds a ledger to a day, because its index lists the day's ledgers for an export. It records the operator's action when it begins the day, so late.
 - A ledger that had the proposed date first answered that it was decided, even if another day lay between it and the previous date. A gateway with an outdated calendar then began it on a ledger 1 that had missed both,
   which could never add the skipped day, and every close failed from then on. The ledger now refuses that proposal (`TestOutdatedCalendarSkipsNoDateOnLedger1`).
+- A ledger that had lost a closed day in an accepted loss decided that close again with shard 1 while the other ledger was down, because shard 1 never sees a proposal on which both ledgers agree.
+  Shard 1 now gets no proposal once its business date proves a later cut-off (`TestLedgerThatHasLostAClosedDayDecidesNoCloseWithoutTheOther`). The price: if ledger 2 fails between a proposal and `BEGUN`,
+  and ledger 1 fails before ledger 2 has begun that day, the close waits for ledger 1, unless a third ledger has the day.
 - The copy first had the number of ledgers too. That was redundant: an addition is announced to every earlier ledger.
 
 **Tests.** `standby_test.go` in `internal/settlement/closing`, `TestRivalClosesGiveEveryLedgerTheSameDays` in the simulation, and `TestLedgersCloseWhileLedger1IsDown`.
+
+## Still open
+
+The decision assumes that no group forgets a proposal. An accepted loss takes two faults, a group's disks and its log archive. The third is an outage of the ledger that has begun the close, before shard 1
+learns of its cut-off. The other ledger and shard 1 can then decide again, unless a reachable ledger has the first day. `TestKnownIssueLostProposalGivesNoSecondClose` has three cases: ledger 2 loses the proposal,
+shard 1 loses its decision, or only shard 1 keeps an earlier one. A restore does not produce the last: shard 1 gets only a proposal that a ledger has applied, and a backup is a [consistent cut](continuous-backup.md).
+
+| The second decision has | Effect |
+|---|---|
+| The same date and `pay_due` | None. |
+| The same date and another `pay_due` | The day closes, and one ledger pays its due debts while the other lists them as unpaid. |
+| Another date | The ledger with the later date cannot add the earlier one, so every later close fails. A cycle between the two gets a date that one has fenced, and is refused. No command repairs that; it needs a restore. |
+
+The close moves no money but due payments in any case.
+
+| Option | Why not |
+|---|---|
+| Give shard 1 every proposal | Each close would wait for a timeout while shard 1 is down, and a loss on shard 1 would remain. |
+| Shard 1 forgets its decision at a restore | That creates the second case. |
+| After an accepted loss, a group decides no close until it has compared its state with both others | The complete fix. It needs a flag on ledgers and shards, a command that clears it, and a rule that withdraws an orphaned decision of shard 1. Not built. |

@@ -57,10 +57,12 @@ func proposeClose(
 }
 
 func arbitrateClose(ctx context.Context, environment Environment, proposal *pb.CloseProposal) (*pb.CloseProposal, *pb.Error) {
-	var status *pb.ShardDayStatus
-	err := environment.ExecuteOnShard(ctx, arbiterShard, &pb.CoordinatorRequest{CloseProposal: proposal})
-	if err == nil {
-		status, err = readArbiter(ctx, environment)
+	status, err := readArbiter(ctx, environment)
+	// A later business date proves a cut-off after PreviousDate, whose proposal the lead ledger may have lost.
+	if err == nil && status.GetBusinessDate() <= proposal.PreviousDate+1 {
+		if err = environment.ExecuteOnShard(ctx, arbiterShard, &pb.CoordinatorRequest{CloseProposal: proposal}); err == nil {
+			status, err = readArbiter(ctx, environment)
+		}
 	}
 	if err != nil {
 		return nil, newUnavailableError("the close of date=%s needs two of ledger 1, ledger 2 and shard 1: %s",

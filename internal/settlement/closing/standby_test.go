@@ -124,6 +124,36 @@ func TestOutdatedCalendarSkipsNoDateOnLedger1(t *testing.T) {
 	requireErrorText(t, err, "no decision on date=2027-01-05")
 }
 
+// rollBackLedger returns a ledger to its state before the first close, as an accepted loss and its completion do.
+func (f *fixture) rollBackLedger(number uint32) {
+	copied := newFixture(f.t)
+	copied.advanceCloses()
+	f.ledgers[number-1], f.histories[number-1] = copied.ledgers[number-1], copied.histories[number-1]
+}
+
+func TestLedgerThatHasLostAClosedDayDecidesNoCloseWithoutTheOther(t *testing.T) {
+	for lostLedger := uint32(1); lostLedger <= 2; lostLedger++ {
+		for _, rivalDate := range []uint32{monday - 1, monday, monday + 1} {
+			t.Run(fmt.Sprintf("ledger=%d,date=%s", lostLedger, swap.FormatDate(rivalDate)), func(t *testing.T) {
+				f := newFixture(t)
+				outage := f.startStandbyOutage(0)
+				f.closeDay(monday)
+				f.rollBackLedger(lostLedger)
+				outage.downLedger = 3 - lostLedger
+				err := outage.closeReachableLedgers(rivalDate)
+				outage.endOutage()
+				f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+				requireErrorText(t, err, "needs ledgers 1 and 2")
+				if days := f.readCalendar().ListDays(); len(days) != 1 || days[0].PayDue {
+					t.Errorf("days=%v, expected one without pay_due", days)
+				}
+				f.closeDay(monday + 1)
+				f.requireLedgerPhases(monday+1, pb.DayClosed, pb.DayClosed)
+			})
+		}
+	}
+}
+
 func TestAddedStandbyLedgerKnowsTheLastCloseWithoutIt(t *testing.T) {
 	f := newFixture(t)
 	allLedgers := f.ledgers
