@@ -241,6 +241,9 @@ func TestRejectedTradeStaysRejected(t *testing.T) {
 	rejected.Rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "bob is no member")
 	f.expectCode(rejected, pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 	f.expectCode(buildTradePost("alice"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+	f.requireAccepted(buildTradePost("bob"))
+	f.requireAccepted(f.buildTradeCancellation("bob", "alice", false))
+	f.expectCode(buildTradePost("alice"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 }
 
 func TestLostTradeLegIsNotPaidAgain(t *testing.T) {

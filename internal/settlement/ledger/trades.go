@@ -79,6 +79,13 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 		return &pb.LedgerResult{Error: err}
 	}
 	key, digest := trades.GetKey(trade), computeTradeDigest(trade)
+	rejectionKey := machine.NewIDKey(idRejectedTrade, request.Party, fmt.Sprint(digest))
+	if record, isRejected := l.history.GetID(rejectionKey); isRejected {
+		code := pb.ErrorCode(record.Verdict)
+		result := newRejection(code, "trade id=%q was rejected with %s; use a new ID to try again", request.Id, formatCode(code))
+		result.Duplicate = true
+		return result
+	}
 	existing := l.cashLegs.trades.FindTrade(key)
 	used, _ := l.history.GetID(getTradeIDKey(key))
 	if existing == nil && used.Verdict != 0 {
@@ -99,7 +106,7 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 	default:
 		return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q was cancelled before it was matched", key.ID)
 	}
-	if rejection := l.admitTrade(request, digest, gatewayRejection); rejection != nil {
+	if rejection := l.admitTrade(request, rejectionKey, gatewayRejection); rejection != nil {
 		return rejection
 	}
 	if existing != nil {
@@ -122,14 +129,7 @@ func formatTerms(trade *pb.Trade, party string) string {
 
 // admitTrade opens both parties' accounts, or returns a rejection. It stores a final one, so that a delayed duplicate
 // cannot post a trade that its client was told had been rejected.
-func (l *Ledger) admitTrade(request *pb.PostTradeRequest, digest uint64, gatewayRejection *pb.Error) *pb.LedgerResult {
-	idKey := machine.NewIDKey(idRejectedTrade, request.Party, fmt.Sprint(digest))
-	if record, isRejected := l.history.GetID(idKey); isRejected {
-		code := pb.ErrorCode(record.Verdict)
-		result := newRejection(code, "trade id=%q was rejected with %s; use a new ID to try again", request.Id, formatCode(code))
-		result.Duplicate = true
-		return result
-	}
+func (l *Ledger) admitTrade(request *pb.PostTradeRequest, rejectionKey machine.IDKey, gatewayRejection *pb.Error) *pb.LedgerResult {
 	rejection := cmp.Or(l.checkNotRetired(), l.checkSecondLedger(max(request.PayLedger, request.ReceiveLedger)))
 	switch openCount, _ := l.cashLegs.trades.GetCounts(); {
 	case gatewayRejection != nil:
@@ -147,7 +147,7 @@ func (l *Ledger) admitTrade(request *pb.PostTradeRequest, digest uint64, gateway
 		rejection = newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "party=%q is suspended on ledger=%d", request.Party, l.config.ID)
 	}
 	if rejection != nil && !rejection.Error.Retryable {
-		l.history.PutID(idKey, machine.IDRecord{Verdict: uint16(rejection.Error.Code)})
+		l.history.PutID(rejectionKey, machine.IDRecord{Verdict: uint16(rejection.Error.Code)})
 	}
 	return rejection
 }
