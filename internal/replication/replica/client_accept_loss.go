@@ -46,7 +46,9 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 	if evidence == "" {
 		return "", fmt.Errorf("%s: %w", c.config.Group, ErrNoLoss)
 	}
-	if err = c.sendAcceptance(ctx, absentIDs); err != nil && status.Code(err) != codes.Unavailable {
+	err = c.sendAcceptance(ctx, absentIDs)
+	// A replica that has not replied may have accepted, which its status then shows.
+	if code := status.Code(err); err != nil && code != codes.Unavailable && code != codes.DeadlineExceeded {
 		return evidence, err
 	}
 	isAccepted := err == nil

@@ -257,6 +257,27 @@ func TestAcceptanceSucceedsAfterAConcurrentOne(t *testing.T) {
 	requireNoError(t, err)
 }
 
+// lateReplyMember applies an acceptance, but replies after the caller's timeout.
+type lateReplyMember struct{ pb.GroupServiceClient }
+
+func (m lateReplyMember) AcceptDataLoss(
+	ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption,
+) (*pb.GroupEmpty, error) {
+	if _, err := m.GroupServiceClient.AcceptDataLoss(ctx, request, options...); err != nil {
+		return nil, err
+	}
+	return nil, status.FromContextError(context.DeadlineExceeded).Err()
+}
+
+func TestAcceptanceSucceedsAlthoughItsRepliesTimeOut(t *testing.T) {
+	admin := startGroupWithLostCommit(t).newClient(Caller{Role: machine.RoleAdmin})
+	for index, member := range admin.members {
+		admin.members[index] = lateReplyMember{member}
+	}
+	_, err := admin.AcceptDataLoss(t.Context())
+	requireNoError(t, err)
+}
+
 // divergedLossMember has a log, and proves nothing about it.
 type divergedLossMember struct {
 	pb.GroupServiceClient
