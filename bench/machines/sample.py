@@ -1,6 +1,7 @@
 """Print one JSON line for each interval, with the kernel's counters and the metrics of this machine's nodes."""
 
 import argparse
+import http.client
 import json
 import re
 import time
@@ -42,7 +43,7 @@ def read_metrics(address: str, timeout_seconds: float) -> dict[str, float]:
     try:
         with opener.open(f"http://{address}/metrics", timeout=timeout_seconds) as response:
             lines = response.read().decode().splitlines()
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return {}
     pairs = (line.removeprefix("cervane_").rsplit(" ", 1) for line in lines if METRIC_PATTERN.match(line))
     return {name: float(value) for name, value in pairs if value != "0"}
