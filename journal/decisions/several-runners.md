@@ -144,10 +144,14 @@ The runs are in [where-the-time-goes.md](../measurements/where-the-time-goes.md)
 
 | Limit | Change | Seen |
 |---|---|---|
-| Ledger 1's checks ran 57-70% of the time, and did 110,000 to 140,000 postings/s. They shared a lock with the goroutine that received results, which held it through the page faults of a growing table | Results are queued, and matched only while an event lacks one, so the tables stay small also during a lag | With the next two: 252,000 postings/s for five minutes, at most 1.8 s behind instead of 64 s |
+| Ledger 1's checks ran 57-70% of the time, and did 110,000 to 140,000 postings/s. They shared a lock with the goroutine that received results, which held it through the page faults of a growing table | Results are queued, and matched only while an event lacks one, so the tables stay small also during a lag | With the next two, and 7 runners instead of 5 on faster machines: 252,000 postings/s for five minutes, at most 1.8 s behind |
 | The first read of each decoded event missed the cache, because another core had written it: 26% of the checks' samples | Load the 32 events of a chunk together | 10% of the samples |
 | With a third of its time withheld by the host, the checks ran 52% of the time | Decode 16 groups ahead instead of 6 | Not measured alone |
-| Each runner draws the whole day on one goroutine, and only 0.16 s ahead. With 41% withheld for half a minute, one sent its rows 6 s late | Draw 20 s ahead | |
+| Each runner draws the whole day on one goroutine, and only 0.16 s ahead. With 41% withheld for half a minute, one sent its rows 6 s late | Draw 20 s ahead | In the next five minutes at 620,000, with runners that lost 21% and 26%, no row was over 0.33 s late. Not measured alone |
+
+The first three changes together, reverted and not, ran alternately for 15 s on the same machines. The longest lag was 1.6, 1.0 and 3.8 s without them, and 1.2, 0.4 and 0.5 s with them. So most of the first
+run's lag of 64 s may have come from its slower machine and from five runners. The hosts' load dominated the rest: 506,000, 582,000 and 536,000 discharges/s without, and 581,000, 594,000 and 358,000 with.
+The last of those had a p99 of 10.9 s, although its rows and its audit were on time; its machines' samples were not kept, so the cause is unknown. All six audits passed.
 
 Dividing one ledger's checks between two goroutines, for debts and for accounts, was not needed at this rate. By the profile they would take 47% and 53%.
 The opening balances still need one serial pass over the day before it starts: 150 to 217 s for five minutes.

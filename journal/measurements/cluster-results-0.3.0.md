@@ -1,6 +1,6 @@
 # Every cluster benchmark up to release 0.3.0
 
-[docs/performance.md](../../docs/performance.md) has the method.
+[docs/performance.md](../../docs/performance.md) has the method. [where-the-time-goes.md](where-the-time-goes.md) has later runs on separate machines.
 
 A cell with several values has one for each run, in order.
 

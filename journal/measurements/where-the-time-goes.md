@@ -11,7 +11,7 @@ One machine of 32 cores runs out of CPU time and disk near 400,000 postings/s, s
 
 ## Method
 
-24 virtual machines of 8 AMD EPYC cores, and 5 more for the runners. The round trip is 3 ms, through tunnels that use the machines' cores. Speeds differ between machines by up to a factor of 2.
+24 virtual machines of 8 AMD EPYC cores, and 5 or 7 more for the runners. The round trip is 3 ms, through tunnels that use the machines' cores. Speeds differ between machines by up to a factor of 2.
 The profile is the standard one, with three replicas, TLS, fsync, the guard, log archives and a live audit of every event. [bench/machines](../../bench/machines/README.md) has the sampler.
 Shares of time come from `/proc/stat`, and the busy share is divided by 8 s of `perf` stacks from every machine. Each figure is from one run.
 
@@ -23,7 +23,7 @@ six shards 3, the finders 2, the gateways 4 and three archives 3.
 | Question | Measured |
 |---|---|
 | Time | 167 s until the last cycle, of which the schedule is 150 s; 211 s until the audit ended. The highest rate that held, 820,000 postings/s, would need 110 s |
-| The limit | **9 s.** Disk: 99 GB written, over 24 disks at 450 MB/s. CPU: 4.9 s on 192 cores at 10.4 us for a posting, which is its count of cache lines, hashes, encrypted bytes, messages and syncs on three replicas, times the measured cost of each |
+| The limit | **12 s.** Disk: 99 GB written, over 24 disks at 350 MB/s, the median of `dd` with a sync. CPU: 4.9 s on 192 cores at 10.4 us for a posting, which is its count of cache lines, hashes, encrypted bytes, messages and syncs on three replicas, times the measured cost of each |
 | Postings applied: half of 16 machines; 90%; the last | 150.3; 150.8; 150.8 s |
 | Cycles settled, on 16 machines | 152.3; 166.8; 166.8 s |
 | Audit, on 5 runners | Four had read their ledgers when the last cycle settled; ledger 1's ended at 211 s |
@@ -50,6 +50,65 @@ The machines mostly waited, so the serial stages and the placement come first, a
 | `tiered --dealers 3 --rate 100000`, 20 s | 57,000 | 1.29; 27.6 s | The 64 obligations of a leg: the last cycle settled 28 s after the traffic |
 
 Every audit passed. The first two rates are from the ledgers' counters, because the report counts a discharge when the audit reaches it.
+
+## The second table, at 8ad65327
+
+Since the first: legs pay up to 250 obligations, [leaders are spread](../decisions/leader-preference.md#within-a-site), and the [runners are faster](../decisions/several-runners.md#at-820000-postings-a-second).
+Of 36 machines, the 31 with the least steal time in a test of 10 s were kept, and the fastest got ledger 1 and the finders.
+
+| Machines | Nodes, placed with `cluster init --node-hosts` |
+|---|---|
+| 4 x 3 | Ledger 1; ledgers 2, 5 and 9; 3, 6, 8, 11 and 13; 4, 7, 10, 12 and 14 |
+| 6 | Six shards, with three replicas on each machine |
+| 2 | The finders |
+| 4 | A gateway each, and eight log archives: 1; 2, 5 and 8; 3 and 6; 4 and 7 |
+
+The other settings are `min_commit_delay=20ms`, `max_commit_delay=250ms` and `max_clock_skew=2s`, which `cluster init` does not set. Both runs lasted five minutes and passed their live audits.
+
+| `bench tiered` | `--rate 620000 --seed 9441`, 5 runners | `--rate 820000 --seed 9442`, 7 runners |
+|---|---|---|
+| Discharges/s from second 60 | **461,400, at a p99 of 1.46 s** | **604,900, at a p99 of 5.97 s** |
+| Time for all postings | 301 s for 186 million | 306 s for 246 million |
+| The limit, counted as above | 25 s by disk (207 GB); 10 s by CPU | 32 s by disk (270 GB); 13 s by CPU |
+| Postings applied: half of the machines; 90%; the last | The machines' samples end at second 190 | 300.4; 304.9; 305.4 s |
+| Cycles settled | The last at 301.3 s | 305.9; 305.9; 306.4 s |
+| Audit ended | 303.3; 303.5; 303.5 s | 308.8; 309.1; 309.1 s |
+| A posting's result: p50; p99 | 197; 349 ms | 206; 5,383 ms |
+| A log write with its sync | Under 1 ms; under 16 ms | The same |
+| From the last posting to the cycle's submission | 430; 867 ms | 429; 5,379 ms |
+| From the submission to SETTLED | 394; 799 ms | 445; 1,456 ms |
+| The whole cycle, whose limit is 286; 500 ms | 813; 1,463 ms, and at most 3.5 s | 863; 5,967 ms, and at most 11.9 s |
+| Computing; sending; disk and waiting for it | 21.9%; 4.6%; 1.6% | 26.3%; 4.9%; 1.7%, on 23 machines: one sampler failed |
+| Withheld by the hosts; idle | 8.8%; 63.1% | 8.5%; 58.6% |
+| The serial stages beside the idle cores | The apply loops of ledgers 1 and 2: 57-71%. The planner: 64%. A shard's driver: 12-33% | 62-73%; 58%; 15-40% |
+| The nodes' CPU time for a posting | 67 us | 63 us |
+| Why the last were last | No tail. **Slower machines** made the worst seconds: from 130 to 145, six lost 34-54% to their hosts, and the planner was 93% busy | **A slower machine.** In the last 9 s a follower of ledger 1 lost 44%, and its loop was 100% busy. From second 120 to 172 one of ledger 3 lost 50%, and that ledger's postings waited up to 10 s |
+
+An apply loop starts its workers as it fills, so its utilization stays near 70% over a wide range of rates.
+
+### Every other run since the first table
+
+| Case | Commit | Steal: mean; worst machine | Discharges/s | p99; max | Seen |
+|---|---|---|---|---|---|
+| `tiered --rate 820000`, 5 minutes | 1416b1a7's changes, on an earlier base | 5%; 25% | **611,800** | 2.28; 7.3 s | 245 of 300 seconds had a p99 of at most 1.5 s. In 39 of the others a runner that had lost 41% sent its rows late; runners now draw further ahead |
+| The same, on machines that were not selected | 0f98b010 | 11%; 34% | 589,000 | Up to 18 s | Stopped at second 76, without an audit. The active finder's machine lost 34%, and its planner was 94% busy |
+| The same, selected | 1e547bd1 | 13%; 59% | 497,000 | Up to 37 s | Stopped at second 70, without an audit. Five machines, two of them runners, lost 30-59% |
+| `tiered --rate 1100000`, 75 s | As the first row | 6%; 17% | 753,400 | 13.4; 14.7 s | Ledger 1 took 140,000 to 370,000 of its 338,000 postings/s, as its slowest replica allowed. The planner was 61% busy |
+| `tiered --dealers 3 --rate 100000`, 20 s | 8ad65327 | | 63,600 | 1.12; 1.34 s | The maximum was 27.6 s with legs of 64 obligations |
+
+The runs that ended passed their audits. Six runs of 15 s are in [several-runners.md](../decisions/several-runners.md#at-820000-postings-a-second).
+
+## What stands in the way
+
+Ledger 1 and one finder allow 600,000 discharges/s on 24 machines, but **no run held a p99 of 1.5 s at that rate**. The job then takes 10 times the limit, and about 60% of the cores are idle.
+
+1. **A ledger runs at the pace of its slowest replica.** A follower with a backlog [throttles its group](failover-under-load.md), unless it has under half of the log's rate. At 1.1 million postings/s, ledger 1 fell to 214,000 a second
+   for 6 s with its leader's loop 57% busy, while a follower that had lost 36% was at 100%. That keeps a successor ready, and a host that withholds a third of a machine therefore sets the p99. Letting one of three replicas lag for a minute would
+   trade that for a slower failover. It was not built.
+2. **Roles do not leave such a machine.** They move when a delay exceeds twice another's plus 50 ms, which steal time does not cause: a finder stayed at 94% beside a standby that had lost 4%. Steal time itself could be the signal, but it moved between machines within a minute.
+3. **Ledger 1 is one serial loop.** It applied at most 370,000 postings/s for 6 s, at 79%, which is 1.2 million for the cluster. More machines do not help it; only a ledger divided by account would.
+4. **The netting window and the commit delays** are 636 of the median's 813 ms. No stage is busy during them.
+5. **The CPU time of a posting** is six times its limit, with a [flat profile](main-job-on-one-machine.md). It limits one machine, and not these.
 
 ## Power loss
 
