@@ -46,9 +46,8 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 	if evidence == "" {
 		return "", fmt.Errorf("%s: %w", c.config.Group, ErrNoLoss)
 	}
-	err = c.sendAcceptance(ctx, absentIDs)
-	// A replica that has not replied may have accepted, which its status then shows.
-	if code := status.Code(err); err != nil && code != codes.Unavailable && code != codes.DeadlineExceeded {
+	isRefused, err := c.sendAcceptance(ctx, absentIDs)
+	if isRefused {
 		return evidence, err
 	}
 	isAccepted := err == nil
@@ -62,7 +61,7 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 			err = statusErr
 		case findLossEvidence(statuses, absentIDs) != "":
 			// After an acceptance, a log cannot be compared between the installation of a snapshot and the next entry.
-			if err = c.sendAcceptance(ctx, absentIDs); errors.Is(err, core.ErrDivergedLogs) && !isAccepted {
+			if _, err = c.sendAcceptance(ctx, absentIDs); errors.Is(err, core.ErrDivergedLogs) && !isAccepted {
 				return evidence, err
 			}
 			isAccepted = isAccepted || err == nil
@@ -153,10 +152,11 @@ func DescribeAwaitedWrites(writes *pb.AwaitedWrites) string {
 }
 
 // sendAcceptance calls the replicas concurrently, because one ignores the call once a quorum has continued.
-func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) error {
+// Unless isRefused, a replica may have accepted in spite of err, and the group may continue.
+func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) (isRefused bool, err error) {
 	incarnations, err := c.compareLogs(ctx, absentIDs)
 	if err != nil {
-		return err
+		return isRefusal(err), err
 	}
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, incarnationsHeader, incarnations), c.config.SubmitTimeout)
 	defer cancel()
@@ -173,7 +173,17 @@ func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) error {
 		})
 	}
 	calls.Wait()
-	return errors.Join(callErrors...)
+	isRefused = true
+	for index, callErr := range callErrors {
+		isRefused = isRefused && (isRefusal(callErr) || slices.Contains(absentIDs, uint64(index+1)))
+	}
+	return isRefused, errors.Join(callErrors...)
+}
+
+// isRefusal reports whether err is a replica's answer, and not a failure to get one.
+func isRefusal(err error) bool {
+	code := status.Code(err)
+	return code != codes.OK && code != codes.Unavailable && code != codes.DeadlineExceeded
 }
 
 func checkUnfencedInOneTerm(statuses []*pb.MemberStatus) error {

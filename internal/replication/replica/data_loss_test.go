@@ -278,6 +278,33 @@ func TestAcceptanceSucceedsAlthoughItsRepliesTimeOut(t *testing.T) {
 	requireNoError(t, err)
 }
 
+// refusingMember refuses its first acceptance, like a replica that has not reached the log archive yet.
+type refusingMember struct {
+	pb.GroupServiceClient
+	hasRefused *atomic.Bool
+}
+
+func (m refusingMember) AcceptDataLoss(
+	ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption,
+) (*pb.GroupEmpty, error) {
+	if !m.hasRefused.Swap(true) {
+		return nil, status.Error(codes.FailedPrecondition, "the log archive sends no copy")
+	}
+	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
+}
+
+func TestAcceptanceFailsOnlyIfEveryReplicaRefusesIt(t *testing.T) {
+	for refusalCount, expected := range map[int]codes.Code{1: codes.OK, 2: codes.OK, 3: codes.FailedPrecondition} {
+		admin := startGroupWithLostCommit(t).newClient(Caller{Role: machine.RoleAdmin})
+		for index, member := range admin.members[:refusalCount] {
+			admin.members[index] = refusingMember{member, new(atomic.Bool)}
+		}
+		if _, err := admin.AcceptDataLoss(t.Context()); status.Code(err) != expected {
+			t.Errorf("refusal_count=%d gives err=%v, expected code=%s", refusalCount, err, expected)
+		}
+	}
+}
+
 // divergedLossMember has a log, and proves nothing about it.
 type divergedLossMember struct {
 	pb.GroupServiceClient

@@ -19,6 +19,7 @@
 - [A loss report trusted a shard that had begun again](loss-report-trusts-wiped-shard.md)
 - [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md)
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
+- [`accept-loss` failed although its group had continued](partial-acceptance.md)
 - [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
 - [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
 - [The documented restore paid a cancelled debt](reapply-cancelled-debt.md)
