@@ -13,7 +13,7 @@ readonly output_directory=${CERVANE_DIST_DIRECTORY:-dist}
 # The manual, the API's schema and everything that they link to.
 readonly documentation=(./*.md docs deploy journal proto/cervane/v1/*.proto client examples sdk spec
   evm/contracts/{install-tools.sh,package.json,package-lock.json,Vault.sol}
-  internal/README.md internal/lab/{sim,replay,cases/scenario}/README.md internal/replication/storage/README.md bench/postgres/README.md bench/reservation test/blackbox/README.md test/compatibility)
+  internal/README.md internal/lab/{sim,replay,cases/scenario}/README.md internal/replication/storage/README.md bench/postgres/README.md bench/machines bench/reservation test/blackbox/README.md test/compatibility)
 
 # check_links DIRECTORY fails if a Markdown file in DIRECTORY has a relative link to a missing path.
 check_links() {

@@ -56,7 +56,7 @@
 - [Controls on an added ledger](inherited-controls.md)
 - [Every entry ends with a round of payments](intraday-payments.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
-- [Where leaders run](leader-preference.md)
+- [Where leaders run](leader-preference.md) (known issue)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)

@@ -31,6 +31,8 @@ The guess that this would pass the scenario was wrong: the p99 stayed at 2.0 to 
 every client on another gateway it is 0.82 s, and the scenario now runs so. `slow-client-site` keeps the original workload, and fails: nothing moves clients off a gateway that is slow but answers.
 In one run on busy cores, a ledger also settled nothing for 2.2 s before its leader moved.
 
+The SDK has since learnt to leave a starved gateway, and the scenario's p99 recovers. It still fails its limit of 2 s for a ledger's gap: 2.06 s on an idle machine at 02f7a50f (seed 558800), and 2.9 and 3.5 s on a busy one.
+
 ## The gap after a site's loss
 
 | Cause | Change |
