@@ -1,7 +1,7 @@
 # The main job on one machine
 
 All runs had a virtual machine with 32 cores and 80 GiB of free disk, on a host with other tenants. The same rate took up to a quarter more CPU time in one run than in the next.
-[performance.md](../../docs/performance.md#results) has the final figures, from d0777225 with seeds 9310 to 9313. In those runs the load generator kept its acknowledgements on a tmpfs.
+[final-one-machine-runs.md](final-one-machine-runs.md) has the final figures. In the five-minute run below, from d0777225 (seeds 9310 to 9313 for its table), the load generator kept its acknowledgements on a tmpfs.
 
 ## What limits `tiered`
 
