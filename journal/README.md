@@ -10,7 +10,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 | [measurements](measurements/README.md) | Benchmarks, costs and independent checks |
 | `bugs` | Causes, fixes and tests, by area: [api](bugs/api/README.md), [audit](bugs/audit/README.md), [close](bugs/close/README.md), [console](bugs/console/README.md), [imports](bugs/imports/README.md), [members](bugs/members/README.md), [netting](bugs/netting/README.md), [outcomes](bugs/outcomes/README.md), [recovery](bugs/recovery/README.md), [replication](bugs/replication/README.md), [tests](bugs/tests/README.md), [tokens](bugs/tokens/README.md) |
 
-`scripts/index-journal.sh` writes the index of each directory.
+[round-results.md](round-results.md) lists each target since release 0.4.0 as met or missed. `scripts/index-journal.sh` writes the index of each directory.
 
 ## Read these first
 

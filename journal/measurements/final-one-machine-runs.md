@@ -56,4 +56,10 @@ They followed the run at 300,000 on its machine.
 - `cervane bench scarce --duration 12s --seed 48403`: p99 1,930 and max 13,017 from funding.
 - `cervane scenario slow-client-site --seed 48402` **failed**: a ledger settled nothing for 2,754 ms, until second 13, where the limit is 2 s. The p99 was 856 ms again in second 24.
 
-Not run again: `x10`, `bursts`, `failover` and `posting-overload`, whose figures are from d0777225, and `sparse`.
+Three more ran once each on another idle machine with 32 cores, with `--set shard_count=2 --defer-audit`. Their audits passed.
+
+- `cervane bench failover --rate 240000 --duration 24s --seed 10451`: the longest cycle took 1,408 without a fault, and 1,389, 1,509 and 1,772 after the kills of a ledger's leader, a shard's leader and the finder.
+- `cervane bench posting-overload --rate 300000 --duration 28s --set gateway_count=2 --seed 10452`: 240,700 discharges/s at twice the rate, where d0777225 had 285,000 on another machine. The worst second's p99 was 3,401, and the peak memory 23 GiB.
+- `cervane bench sparse --duration 40s --seed 10453`: p99 1,037 and 135 us a posting, but only 49,400 discharges/s, because its chains had yet to close. Memory and the disk's rate were still rising. Earlier, longer runs saturated one machine at 270 us.
+
+Not run again: `x10` and `bursts`, whose figures are from d0777225.
