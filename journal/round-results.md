@@ -78,7 +78,7 @@ one command for a cycle's legs, and history that is encoded once were not built.
 |---|---|---|---|
 | At most 20 open bugs, from 76 known issues | Met | 19 bugs, and 13 proved impossibilities | `go test -v -run KnownIssue ./...` |
 | No loss or wrong answer with fewer than three faults | **Missed** | Two: an import of a damaged but valid file without `--expect-total`, and a reboot with most clocks ahead | The same |
-| Short tests in 60 s; CI in 20 minutes | Met | 33 s once compiled; 10.5 minutes, partly from Go's test cache | `go test -short ./...`; `.ci/run` |
+| Short tests in 60 s; CI in 20 minutes | Met | 33 s once compiled; 14.5 minutes in a fresh clone | `go test -short ./...`; `.ci/run` |
 | Test files merged by subject | In part | 159 hold a single test, from 289 | |
 | Less generated code | **Missed** | vtprotobuf has 127,000 lines, from 109,000: [24,500 were removed](decisions/generated-encoders.md), and new messages added more | |
 | README in 900 words; `docs/` in 32,000 | Met | 802 and 31,838 | `wc -w` |
@@ -99,6 +99,8 @@ Two testers who wrote none of the code worked on separate processes, on a machin
 | [Power loss](measurements/where-the-time-goes.md#power-loss) of one machine, the archive and everything, under load | Before the second table there | Nothing confirmed was lost |
 | Spin, the data and backups of all six formats, and the rolling upgrade | 02f7a50f | Passed in `.ci/run` |
 | The demos from the release archive and from a git install | 39949feb | Passed: `scripts/check-install.sh` |
+| The whole of `.ci/run` in a fresh clone, without outside files | c5e3ef1e | Passed |
+| The demo on 2 cores | 02f7a50f | Passed in 43 s |
 | 214 variants of input files | 820080b2 | None misread |
 | Assumptions about libraries and services, by reading | c5ed232a | One mismatch, fixed: attestors could exceed Geth's fee cap |
 

@@ -49,6 +49,13 @@ Release 0.4.0 took 60 to 68 us a posting on an earlier machine, so this one was 
 At 315,000, the worst second's p99 stayed within 1.3 to 2.0 s until second 195, and then rose to 7.3 s. The cause is not established. At 300,000 it was 1.3 to 2.1 s, without a trend.
 So neither run meets 1.5 s over its whole length. d0777225 had 1.27 s at 300,000, on 20.2 cores of another machine; the two commits did not run alternately, so a regression is not excluded.
 
+Three alternating pairs of 60 s at 300,000, with seeds 10460 to 10462, show none in the first minute. The host withheld 69 s of CPU time in the first run of 820080b2, and at most 2.3 s in the others.
+
+| Commit | p99 | us a posting | GiB |
+|---|---|---|---|
+| 820080b2, shortly after d0777225 | 3,887, 1,277, 1,230 | 74.2, 63.7, 62.2 | 24.8, 22.5, 22.3 |
+| 02f7a50f | 1,238, 1,237, 1,686 | 63.1, 61.3, 60.8 | 19.9, 19.8, 20.6 |
+
 ## Single runs at 02f7a50f
 
 They followed the run at 300,000 on its machine.
