@@ -63,9 +63,7 @@ func (l *Ledger) runIntradayRound() {
 		ledger: l, kind: debts.IndexIntraday, requestIDPrefix: "intraday",
 		actor: wire.NewActor(pb.ActorRole_ACTOR_ROLE_LEDGER, swap.IntradayOperator, ""),
 		filter: func(candidate debts.Ref) bool {
-			source := candidate.GetRecord()
-			return (source.IsUrgent() || l.accounts.GetSettings(source.GetDebtor()).GetIntradayPayments()) &&
-				isPayableTo(l.accounts.GetAccount(source.GetCreditor()))
+			return isPayableTo(l.accounts.GetAccount(candidate.GetRecord().GetCreditor()))
 		},
 	}
 	// A round starts from the lowest account numbers, so a backlog could otherwise delay an urgent debt without a limit.

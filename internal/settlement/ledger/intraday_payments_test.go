@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -163,6 +164,38 @@ func TestUrgentDebtWaitsForNoBacklog(t *testing.T) {
 			t.Errorf("backlog %s: the preview has error=%v, expected one only while due debts are on disk", name, err)
 		}
 	}
+}
+
+// A rebuilt queue allocates for each debt of its debtor, so the allocated bytes measure the work without a clock.
+func TestSmallCommandsDoNotReadEveryDebtOfADebtor(t *testing.T) {
+	const debtCount, repetitionCount = 50_000, 20
+	f := newFixture(t)
+	var posts []any
+	for index := range debtCount {
+		posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: "bob", Amount: 1})
+	}
+	f.postDebt("alice", "first", "carol", 1)
+	f.applyEntry(buildRequest(posts))
+	f.updateSettings("alice", true, 0)
+	for name, setEnabled := range map[string]func(isEnabled bool){
+		"opt-in":                   func(isEnabled bool) { f.updateSettings("alice", isEnabled, 0) },
+		"resumption of a creditor": func(isEnabled bool) { f.setSuspended("carol", !isEnabled) },
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range repetitionCount {
+			setEnabled(false)
+			setEnabled(true)
+		}
+		runtime.ReadMemStats(&after)
+		if byteCount := (after.TotalAlloc - before.TotalAlloc) / repetitionCount; byteCount > 8*debtCount {
+			t.Errorf("each %s allocates %d bytes with %d debts, expected at most 8 for each debt", name, byteCount, debtCount)
+		}
+	}
+	f.depositFunds("alice", 2)
+	f.expectSettled("alice", "first", 1)
+	f.expectSettled("alice", "0", 1)
+	f.expectSettled("alice", "1", 0)
 }
 
 func TestPausedLedgerPaysAtItsResumption(t *testing.T) {

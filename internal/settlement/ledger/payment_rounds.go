@@ -41,7 +41,9 @@ func (b *paymentBook) FindNextDebt(debtor int32, afterRank uint64) (clearing.Deb
 		return clearing.Debt{}, false
 	}
 	partition := l.getDebts(debtor)
-	index := partition.FindNextDue(b.kind, debtor, afterRank, b.filter)
+	// The setting is no part of the filter, because each change of it would then rebuild the debtor's queue.
+	isUrgentOnly := b.kind == debts.IndexIntraday && !l.accounts.GetSettings(debtor).GetIntradayPayments()
+	index := partition.FindNextDue(b.kind, debtor, afterRank, isUrgentOnly, b.filter)
 	if index == compact.None {
 		return clearing.Debt{}, false
 	}
@@ -112,6 +114,6 @@ func (l *Ledger) noteChangedControls(number int32, isSuspensionChanged bool) {
 		return
 	}
 	for partition := range int32(debts.PartitionCount) {
-		l.getDebts(partition).InvalidateCreditor(number)
+		l.getDebts(partition).InvalidateCreditor(number, isPayableTo(l.accounts.GetAccount(number)))
 	}
 }

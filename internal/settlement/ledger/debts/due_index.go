@@ -41,15 +41,8 @@ func (x *dueIndex) coversDebtor(debtor int32) bool {
 	return x != nil && (x.coveredDebtors == nil || x.coveredDebtors.HasAccount(debtor))
 }
 
-func (x *dueIndex) invalidateDebtor(debtor int32) {
-	if x.coversDebtor(debtor) {
-		x.changedDebtors.AddAccount(debtor)
-		delete(x.queues, debtor)
-	}
-}
-
 // DueFilter selects among nettable obligations. While an index exists, it may start to accept one only when that
-// changes, or when InvalidateCreditor or AddIntradayDebtor is called for its party.
+// changes, or when InvalidateCreditor is called for its creditor.
 type DueFilter func(candidate Ref) bool
 
 // SetCloseIndex creates or removes IndexClose. No partition may have a task.
@@ -62,13 +55,12 @@ func (t *Table) SetCloseIndex(hasIndex bool) {
 	}
 }
 
-// AddIntradayDebtor makes IndexIntraday cover debtor from now on, and discards its queue.
+// AddIntradayDebtor makes IndexIntraday cover debtor from now on.
 func (d *Partition) AddIntradayDebtor(debtor int32) {
 	if d.due[IndexIntraday] == nil {
 		d.due[IndexIntraday] = newDueIndex()
 	}
 	d.due[IndexIntraday].coveredDebtors.AddAccount(debtor)
-	delete(d.due[IndexIntraday].queues, debtor)
 }
 
 // AddChangedDebtors adds the changedDebtors of every partition to target. No partition may have a task.
@@ -96,27 +88,37 @@ func (d *Partition) hasDueIndex() bool { return d.due != [indexKindCount]*dueInd
 func (d *Partition) updateDueIndexes(index int32) {
 	changed := d.obligations.records.Get(index)
 	for _, due := range d.due {
-		if !due.coversDebtor(changed.debtor) {
-			continue
-		}
-		due.changedDebtors.AddAccount(changed.debtor)
-		switch queue := due.queues[changed.debtor]; {
-		case queue == nil || changed.GetNettableAmount() == 0:
-		case queue.Len() > 2*int(d.getDebtor(changed.debtor).debtCount)+minRebuiltQueueLength:
-			delete(due.queues, changed.debtor)
-		default:
-			queue.PushTimer(timers.Timer{Sequence: changed.GetRank(), Index: index})
+		if due.coversDebtor(changed.debtor) {
+			due.changedDebtors.AddAccount(changed.debtor)
+			d.queueObligation(due, index)
 		}
 	}
 }
 
-// InvalidateCreditor marks the partition's debtors of creditor as changed, in each index.
-func (d *Partition) InvalidateCreditor(creditor int32) {
+// queueObligation adds the obligation at index to its debtor's queue, if that exists. It discards a queue of mostly
+// outdated elements, so each rebuild follows as many changes as it reads obligations.
+func (d *Partition) queueObligation(due *dueIndex, index int32) {
+	added := d.obligations.records.Get(index)
+	switch queue := due.queues[added.debtor]; {
+	case queue == nil || added.GetNettableAmount() == 0:
+	case queue.Len() > 2*int(d.getDebtor(added.debtor).debtCount)+minRebuiltQueueLength:
+		delete(due.queues, added.debtor)
+	default:
+		queue.PushTimer(timers.Timer{Sequence: added.GetRank(), Index: index})
+	}
+}
+
+// InvalidateCreditor marks the partition's debtors of creditor as changed, in each index. If isPayable, it queues
+// their obligations to creditor again. It reads no other obligation of theirs.
+func (d *Partition) InvalidateCreditor(creditor int32, isPayable bool) {
 	for index := d.getPairList(creditor, SideCreditor).getFirst(); index != compact.None; {
 		owner := d.pairs.records.Get(index)
 		for _, due := range d.due {
-			if owner.windowCount > 0 {
-				due.invalidateDebtor(owner.accounts[SideDebtor])
+			if debtor := owner.accounts[SideDebtor]; owner.windowCount > 0 && due.coversDebtor(debtor) {
+				due.changedDebtors.AddAccount(debtor)
+				if isPayable {
+					d.obligations.visitTree(owner.nettableRoot, func(nettable int32) { d.queueObligation(due, nettable) })
+				}
 			}
 		}
 		index = owner.links[SideCreditor].next
@@ -127,19 +129,14 @@ func (d *Partition) InvalidateCreditor(creditor int32) {
 // that it has read, which is equal on all replicas after removeClosedObligations.
 func (d *Partition) BuildDueQueue(kind IndexKind, debtor int32, filter DueFilter) (readCount int) {
 	var queue timers.Heap
-	var addTree func(root int32)
-	addTree = func(root int32) {
-		for ; root != compact.None; root = d.obligations.records.Get(root).children[childNewer] {
-			node := d.obligations.records.Get(root)
-			addTree(node.children[childOlder])
-			if readCount++; filter(Ref{d, root}) {
-				queue = append(queue, timers.Timer{Sequence: node.GetRank(), Index: root})
-			}
+	addObligation := func(index int32) {
+		if readCount++; filter(Ref{d, index}) {
+			queue = append(queue, timers.Timer{Sequence: d.obligations.records.Get(index).GetRank(), Index: index})
 		}
 	}
 	for index := d.getDebtor(debtor).pairs.getFirst(); index != compact.None; readCount++ {
 		owner := d.pairs.records.Get(index)
-		addTree(owner.nettableRoot)
+		d.obligations.visitTree(owner.nettableRoot, addObligation)
 		index = owner.links[SideDebtor].next
 	}
 	if readCount > 0 {
@@ -151,14 +148,18 @@ func (d *Partition) BuildDueQueue(kind IndexKind, debtor int32, filter DueFilter
 }
 
 // FindNextDue returns the first nettable obligation of debtor above afterRank that filter accepts, or compact.None. It
-// removes the earlier ones from the index, until they change.
-func (d *Partition) FindNextDue(kind IndexKind, debtor int32, afterRank uint64, filter DueFilter) int32 {
+// removes the earlier ones from the index, until they change. With isUrgentOnly, it neither returns nor removes a
+// routine obligation.
+func (d *Partition) FindNextDue(kind IndexKind, debtor int32, afterRank uint64, isUrgentOnly bool, filter DueFilter) int32 {
 	due := d.due[kind]
 	if !due.coversDebtor(debtor) || due.queues[debtor] == nil && d.BuildDueQueue(kind, debtor, filter) == 0 {
 		return compact.None
 	}
 	for queue := due.queues[debtor]; queue.Len() > 0; queue.PopTimer() {
 		first := (*queue)[0]
+		if isUrgentOnly && first.Sequence >= routineRank {
+			break
+		}
 		if source := d.obligations.records.Get(first.Index); first.Sequence > afterRank &&
 			source.GetRank() == first.Sequence && source.GetNettableAmount() > 0 && filter(Ref{d, first.Index}) {
 			return first.Index

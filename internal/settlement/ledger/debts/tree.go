@@ -65,6 +65,14 @@ func (t *obligationTable) removeFromTree(link *int32, index int32) {
 	*link = max(subtrees[childOlder], subtrees[childNewer])
 }
 
+// visitTree calls visit with the index of each obligation in the tree at root, the oldest first.
+func (t *obligationTable) visitTree(root int32, visit func(index int32)) {
+	for ; root != compact.None; root = t.records.Get(root).children[childNewer] {
+		t.visitTree(t.records.Get(root).children[childOlder], visit)
+		visit(root)
+	}
+}
+
 // findNext returns the oldest obligation in the tree at root that is newer than
 // the one at index, or compact.None. With index = compact.None it returns the oldest.
 func (t *obligationTable) findNext(root, index int32) int32 {
