@@ -255,7 +255,9 @@ type StoredChain struct {
 	Origin       *StoredChainOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	AppendTimeMs int64              `protobuf:"varint,6,opt,name=append_time_ms,json=appendTimeMs,proto3" json:"append_time_ms,omitempty"`
 	// The total size of the entries' data.
-	EntryBytes    int64 `protobuf:"varint,7,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	EntryBytes int64 `protobuf:"varint,7,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	// The last index of a chain that was imported from a backup, or 0.
+	ImportedIndex uint64 `protobuf:"varint,30,opt,name=imported_index,json=importedIndex,proto3" json:"imported_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *StoredChain) GetAppendTimeMs() int64 {
 func (x *StoredChain) GetEntryBytes() int64 {
 	if x != nil {
 		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *StoredChain) GetImportedIndex() uint64 {
+	if x != nil {
+		return x.ImportedIndex
 	}
 	return 0
 }
@@ -774,7 +783,7 @@ const file_cervane_v1_archive_store_proto_rawDesc = "" +
 	"\vis_attached\x18\x02 \x01(\bR\n" +
 	"isAttached\x12-\n" +
 	"\x05chain\x18\x03 \x01(\v2\x17.cervane.v1.StoredChainR\x05chain\x12>\n" +
-	"\x0eprevious_chain\x18\x04 \x01(\v2\x17.cervane.v1.StoredChainR\rpreviousChain\"\x96\x03\n" +
+	"\x0eprevious_chain\x18\x04 \x01(\v2\x17.cervane.v1.StoredChainR\rpreviousChain\"\xbd\x03\n" +
 	"\vStoredChain\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
 	"\x04base\x18\x02 \x01(\v2\x1b.cervane.v1.StoredChainLinkR\x04base\x129\n" +
@@ -785,7 +794,8 @@ const file_cervane_v1_archive_store_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\v2\x1d.cervane.v1.StoredChainOriginR\x06origin\x12$\n" +
 	"\x0eappend_time_ms\x18\x06 \x01(\x03R\fappendTimeMs\x12\x1f\n" +
 	"\ventry_bytes\x18\a \x01(\x03R\n" +
-	"entryBytes\"\x96\x01\n" +
+	"entryBytes\x12%\n" +
+	"\x0eimported_index\x18\x1e \x01(\x04R\rimportedIndex\"\x96\x01\n" +
 	"\x0fStoredChainLink\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +

@@ -240,6 +240,13 @@ func (m *StoredChain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AppendCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendCount))
 		i--
@@ -771,6 +778,9 @@ func (m *StoredChain) SizeVT() (n int) {
 	}
 	if m.AppendCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendCount))
+	}
+	if m.ImportedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1692,6 +1702,25 @@ func (m *StoredChain) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppendCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedIndex", wireType)
+			}
+			m.ImportedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,7 +35,10 @@ type WithdrawalRequest struct {
 	// Where the operator pays the funds, such as an IBAN.
 	Beneficiary string `protobuf:"bytes,6,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
 	// Free text for the payout.
-	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// An operator's statement that this withdrawal, with this request_id, was paid out before the ledger lost it. It is
+	// confirmed at once, also while payments are suspended, and no vault pays it. The field is no part of the write's content.
+	IsAlreadyPaid bool `protobuf:"varint,8,opt,name=is_already_paid,json=isAlreadyPaid,proto3" json:"is_already_paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +120,13 @@ func (x *WithdrawalRequest) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *WithdrawalRequest) GetIsAlreadyPaid() bool {
+	if x != nil {
+		return x.IsAlreadyPaid
+	}
+	return false
 }
 
 // DecideWithdrawalRequest ends a pending withdrawal.
@@ -748,7 +758,7 @@ var File_cervane_v1_funding_proto protoreflect.FileDescriptor
 const file_cervane_v1_funding_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/funding.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xe0\x01\n" +
+	"cervane.v1\x1a\x17cervane/v1/events.proto\"\x88\x02\n" +
 	"\x11WithdrawalRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x16\n" +
@@ -757,7 +767,8 @@ const file_cervane_v1_funding_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12 \n" +
 	"\vbeneficiary\x18\x06 \x01(\tR\vbeneficiary\x12\x1c\n" +
-	"\treference\x18\a \x01(\tR\treference\"\xc9\x01\n" +
+	"\treference\x18\a \x01(\tR\treference\x12&\n" +
+	"\x0fis_already_paid\x18\b \x01(\bR\risAlreadyPaid\"\xc9\x01\n" +
 	"\x17DecideWithdrawalRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x0e\n" +

@@ -1553,8 +1553,10 @@ type TransferCommand struct {
 	Reference   string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	// As in FundsRequest.
 	IgnoresLeadingZeros bool `protobuf:"varint,7,opt,name=ignores_leading_zeros,json=ignoresLeadingZeros,proto3" json:"ignores_leading_zeros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in WithdrawalRequest.
+	IsAlreadyPaid bool `protobuf:"varint,30,opt,name=is_already_paid,json=isAlreadyPaid,proto3" json:"is_already_paid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferCommand) Reset() {
@@ -1632,6 +1634,13 @@ func (x *TransferCommand) GetReference() string {
 func (x *TransferCommand) GetIgnoresLeadingZeros() bool {
 	if x != nil {
 		return x.IgnoresLeadingZeros
+	}
+	return false
+}
+
+func (x *TransferCommand) GetIsAlreadyPaid() bool {
+	if x != nil {
+		return x.IsAlreadyPaid
 	}
 	return false
 }
@@ -2166,6 +2175,7 @@ type CompletionCommand struct {
 	//	*CompletionCommand_RestoreDebt
 	//	*CompletionCommand_CompleteLegs
 	//	*CompletionCommand_Finish
+	//	*CompletionCommand_ListWaitingLegs
 	Kind          isCompletionCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2235,6 +2245,15 @@ func (x *CompletionCommand) GetFinish() bool {
 	return false
 }
 
+func (x *CompletionCommand) GetListWaitingLegs() *WaitingLegs {
+	if x != nil {
+		if x, ok := x.Kind.(*CompletionCommand_ListWaitingLegs); ok {
+			return x.ListWaitingLegs
+		}
+	}
+	return nil
+}
+
 type isCompletionCommand_Kind interface {
 	isCompletionCommand_Kind()
 }
@@ -2253,11 +2272,80 @@ type CompletionCommand_Finish struct {
 	Finish bool `protobuf:"varint,3,opt,name=finish,proto3,oneof"`
 }
 
+type CompletionCommand_ListWaitingLegs struct {
+	ListWaitingLegs *WaitingLegs `protobuf:"bytes,4,opt,name=list_waiting_legs,json=listWaitingLegs,proto3,oneof"`
+}
+
 func (*CompletionCommand_RestoreDebt) isCompletionCommand_Kind() {}
 
 func (*CompletionCommand_CompleteLegs) isCompletionCommand_Kind() {}
 
 func (*CompletionCommand_Finish) isCompletionCommand_Kind() {}
+
+func (*CompletionCommand_ListWaitingLegs) isCompletionCommand_Kind() {}
+
+// WaitingLegs has the lost legs that could not be completed yet. A long list takes several commands.
+type WaitingLegs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pairs []*WaitingLegs_Pair    `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// The command replaces the earlier list.
+	IsFirst bool `protobuf:"varint,2,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// The list is complete.
+	IsLast        bool `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingLegs) Reset() {
+	*x = WaitingLegs{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingLegs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingLegs) ProtoMessage() {}
+
+func (x *WaitingLegs) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingLegs.ProtoReflect.Descriptor instead.
+func (*WaitingLegs) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WaitingLegs) GetPairs() []*WaitingLegs_Pair {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *WaitingLegs) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *WaitingLegs) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
 
 // LostLegs locks and claims a ledger's legs of a swap of which another ledger has a claim: all of them or none, and at
 // most once. The result is a duplicate if the ledger has a claim already.
@@ -2275,7 +2363,7 @@ type LostLegs struct {
 
 func (x *LostLegs) Reset() {
 	*x = LostLegs{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2375,7 @@ func (x *LostLegs) String() string {
 func (*LostLegs) ProtoMessage() {}
 
 func (x *LostLegs) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2388,7 @@ func (x *LostLegs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostLegs.ProtoReflect.Descriptor instead.
 func (*LostLegs) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostLegs) GetTerms() *SwapTerms {
@@ -2344,7 +2432,7 @@ type RecordAnswersCommand struct {
 
 func (x *RecordAnswersCommand) Reset() {
 	*x = RecordAnswersCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2444,7 @@ func (x *RecordAnswersCommand) String() string {
 func (*RecordAnswersCommand) ProtoMessage() {}
 
 func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2457,7 @@ func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAnswersCommand.ProtoReflect.Descriptor instead.
 func (*RecordAnswersCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordAnswersCommand) GetSubmissionIds() []string {
@@ -2412,7 +2500,7 @@ type ConflictRecord struct {
 
 func (x *ConflictRecord) Reset() {
 	*x = ConflictRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2512,7 @@ func (x *ConflictRecord) String() string {
 func (*ConflictRecord) ProtoMessage() {}
 
 func (x *ConflictRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2525,7 @@ func (x *ConflictRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRecord.ProtoReflect.Descriptor instead.
 func (*ConflictRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConflictRecord) GetSubmissionId() string {
@@ -2465,7 +2553,7 @@ type RefundRecord struct {
 
 func (x *RefundRecord) Reset() {
 	*x = RefundRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2565,7 @@ func (x *RefundRecord) String() string {
 func (*RefundRecord) ProtoMessage() {}
 
 func (x *RefundRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2578,7 @@ func (x *RefundRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRecord.ProtoReflect.Descriptor instead.
 func (*RefundRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefundRecord) GetCycleId() string {
@@ -2519,7 +2607,7 @@ type SettlementRecord struct {
 
 func (x *SettlementRecord) Reset() {
 	*x = SettlementRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2619,7 @@ func (x *SettlementRecord) String() string {
 func (*SettlementRecord) ProtoMessage() {}
 
 func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2632,7 @@ func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
 func (*SettlementRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettlementRecord) GetSubmissionId() string {
@@ -2573,7 +2661,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2673,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2686,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -2627,7 +2715,7 @@ type LegacyMarkers struct {
 
 func (x *LegacyMarkers) Reset() {
 	*x = LegacyMarkers{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2727,7 @@ func (x *LegacyMarkers) String() string {
 func (*LegacyMarkers) ProtoMessage() {}
 
 func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2740,7 @@ func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
 func (*LegacyMarkers) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LegacyMarkers) GetSubmissionIds() []string {
@@ -2681,7 +2769,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2781,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2794,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2734,7 +2822,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2834,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2847,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2791,7 +2879,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2891,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2904,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2861,7 +2949,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2961,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2974,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2933,7 +3021,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3033,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3046,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -3008,7 +3096,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3108,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3121,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -3101,7 +3189,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3201,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3214,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -3165,7 +3253,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3265,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3278,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -3257,7 +3345,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3357,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3370,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -3819,7 +3907,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3919,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3932,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -3874,7 +3962,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3974,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3987,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3941,7 +4029,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4041,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4054,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3999,7 +4087,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4099,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4112,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -4070,7 +4158,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4170,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4183,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -4137,7 +4225,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4237,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4250,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -4182,7 +4270,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4282,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4295,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -4227,7 +4315,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4327,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4340,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -4272,7 +4360,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4372,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4385,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -4319,7 +4407,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4419,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4432,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -4374,7 +4462,7 @@ type NotDuePairsQuery struct {
 
 func (x *NotDuePairsQuery) Reset() {
 	*x = NotDuePairsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4474,7 @@ func (x *NotDuePairsQuery) String() string {
 func (*NotDuePairsQuery) ProtoMessage() {}
 
 func (x *NotDuePairsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4487,7 @@ func (x *NotDuePairsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotDuePairsQuery.ProtoReflect.Descriptor instead.
 func (*NotDuePairsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NotDuePairsQuery) GetDebtors() []string {
@@ -4426,7 +4514,7 @@ type NotDuePair struct {
 
 func (x *NotDuePair) Reset() {
 	*x = NotDuePair{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4526,7 @@ func (x *NotDuePair) String() string {
 func (*NotDuePair) ProtoMessage() {}
 
 func (x *NotDuePair) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4539,7 @@ func (x *NotDuePair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotDuePair.ProtoReflect.Descriptor instead.
 func (*NotDuePair) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NotDuePair) GetDebtor() string {
@@ -4482,7 +4570,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4582,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4595,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -4563,7 +4651,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4663,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4676,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -4678,7 +4766,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4690,7 +4778,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4703,7 +4791,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -4731,7 +4819,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4831,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4844,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -4792,7 +4880,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4892,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4905,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -4875,7 +4963,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4975,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +4988,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4945,7 +5033,7 @@ type ClaimedSwapsQuery struct {
 
 func (x *ClaimedSwapsQuery) Reset() {
 	*x = ClaimedSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5045,7 @@ func (x *ClaimedSwapsQuery) String() string {
 func (*ClaimedSwapsQuery) ProtoMessage() {}
 
 func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5058,7 @@ func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimedSwapsQuery.ProtoReflect.Descriptor instead.
 func (*ClaimedSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClaimedSwapsQuery) GetOtherLedger() uint32 {
@@ -5013,7 +5101,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5113,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5126,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -5076,7 +5164,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5176,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5189,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -5142,7 +5230,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5242,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5255,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -5215,7 +5303,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5315,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5240,7 +5328,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -5264,7 +5352,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5364,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5377,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -5334,7 +5422,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5434,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5447,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -5457,7 +5545,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5469,7 +5557,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5482,7 +5570,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -5852,7 +5940,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +5952,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +5965,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -6150,7 +6238,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6162,7 +6250,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6263,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -6278,7 +6366,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6378,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6391,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -6357,7 +6445,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6369,7 +6457,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6382,7 +6470,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -6425,6 +6513,67 @@ func (x *LegRecord) GetIsPairLeg() bool {
 		return x.IsPairLeg
 	}
 	return false
+}
+
+// Pair sums the cash of the legs from payer to payee. Without a payee, it is a payment that payer could not make.
+type WaitingLegs_Pair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payer         string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	Payee         string                 `protobuf:"bytes,2,opt,name=payee,proto3" json:"payee,omitempty"`
+	Cash          int64                  `protobuf:"varint,3,opt,name=cash,proto3" json:"cash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingLegs_Pair) Reset() {
+	*x = WaitingLegs_Pair{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingLegs_Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingLegs_Pair) ProtoMessage() {}
+
+func (x *WaitingLegs_Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingLegs_Pair.ProtoReflect.Descriptor instead.
+func (*WaitingLegs_Pair) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *WaitingLegs_Pair) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *WaitingLegs_Pair) GetPayee() string {
+	if x != nil {
+		return x.Payee
+	}
+	return ""
+}
+
+func (x *WaitingLegs_Pair) GetCash() int64 {
+	if x != nil {
+		return x.Cash
+	}
+	return 0
 }
 
 var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
@@ -6563,7 +6712,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
 	"\x05party\x18\x04 \x01(\tR\x05party\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1a\n" +
-	"\boperator\x18\x06 \x01(\tR\boperator\"\xe8\x01\n" +
+	"\boperator\x18\x06 \x01(\tR\boperator\"\x90\x02\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -6572,7 +6721,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12 \n" +
 	"\vbeneficiary\x18\x05 \x01(\tR\vbeneficiary\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\tR\treference\x122\n" +
-	"\x15ignores_leading_zeros\x18\a \x01(\bR\x13ignoresLeadingZeros\"\x9a\x02\n" +
+	"\x15ignores_leading_zeros\x18\a \x01(\bR\x13ignoresLeadingZeros\x12&\n" +
+	"\x0fis_already_paid\x18\x1e \x01(\bR\risAlreadyPaid\"\x9a\x02\n" +
 	"\x17ConfigureAccountCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -6623,12 +6773,21 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"\xb0\x01\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"\xf7\x01\n" +
 	"\x11CompletionCommand\x12<\n" +
 	"\frestore_debt\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\vrestoreDebt\x12;\n" +
 	"\rcomplete_legs\x18\x02 \x01(\v2\x14.cervane.v1.LostLegsH\x00R\fcompleteLegs\x12\x18\n" +
-	"\x06finish\x18\x03 \x01(\bH\x00R\x06finishB\x06\n" +
-	"\x04kind\"\x8c\x01\n" +
+	"\x06finish\x18\x03 \x01(\bH\x00R\x06finish\x12E\n" +
+	"\x11list_waiting_legs\x18\x04 \x01(\v2\x17.cervane.v1.WaitingLegsH\x00R\x0flistWaitingLegsB\x06\n" +
+	"\x04kind\"\xbd\x01\n" +
+	"\vWaitingLegs\x122\n" +
+	"\x05pairs\x18\x01 \x03(\v2\x1c.cervane.v1.WaitingLegs.PairR\x05pairs\x12\x19\n" +
+	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x1aF\n" +
+	"\x04Pair\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x14\n" +
+	"\x05payee\x18\x02 \x01(\tR\x05payee\x12\x12\n" +
+	"\x04cash\x18\x03 \x01(\x03R\x04cash\"\x8c\x01\n" +
 	"\bLostLegs\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
@@ -6984,7 +7143,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),               // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),              // 1: cervane.v1.LedgerResponse
@@ -7005,97 +7164,99 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevokedToken)(nil),                // 16: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),              // 17: cervane.v1.AbandonCommand
 	(*CompletionCommand)(nil),           // 18: cervane.v1.CompletionCommand
-	(*LostLegs)(nil),                    // 19: cervane.v1.LostLegs
-	(*RecordAnswersCommand)(nil),        // 20: cervane.v1.RecordAnswersCommand
-	(*ConflictRecord)(nil),              // 21: cervane.v1.ConflictRecord
-	(*RefundRecord)(nil),                // 22: cervane.v1.RefundRecord
-	(*SettlementRecord)(nil),            // 23: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),        // 24: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),               // 25: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),             // 26: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),          // 27: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),               // 28: cervane.v1.RetainCommand
-	(*LockCommand)(nil),                 // 29: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),                // 30: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),                // 31: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),          // 32: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),                // 33: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),                 // 34: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),              // 35: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                    // 36: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),             // 37: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),                // 38: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),              // 39: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),            // 40: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),           // 41: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),                  // 42: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),               // 43: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),              // 44: cervane.v1.OpenStateQuery
-	(*NotDuePairsQuery)(nil),            // 45: cervane.v1.NotDuePairsQuery
-	(*NotDuePair)(nil),                  // 46: cervane.v1.NotDuePair
-	(*AccountsQuery)(nil),               // 47: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),            // 48: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),               // 49: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),         // 50: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),            // 51: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),              // 52: cervane.v1.OpenSwapsQuery
-	(*ClaimedSwapsQuery)(nil),           // 53: cervane.v1.ClaimedSwapsQuery
-	(*RevealsQuery)(nil),                // 54: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),      // 55: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),              // 56: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),           // 57: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),               // 58: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),              // 59: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),           // 60: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),                // 61: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),            // 62: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),                  // 63: cervane.v1.SwapRecord
-	(*LegRecord)(nil),                   // 64: cervane.v1.LegRecord
-	nil,                                 // 65: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*PostTradeRequest)(nil),            // 66: cervane.v1.PostTradeRequest
-	(*CancelTradeRequest)(nil),          // 67: cervane.v1.CancelTradeRequest
-	(*JobLease)(nil),                    // 68: cervane.v1.JobLease
-	(*DecideWithdrawalRequest)(nil),     // 69: cervane.v1.DecideWithdrawalRequest
-	(*DecideApprovalRequest)(nil),       // 70: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 71: cervane.v1.SetApprovalThresholdRequest
-	(*BindVaultRequest)(nil),            // 72: cervane.v1.BindVaultRequest
-	(*AttestCommand)(nil),               // 73: cervane.v1.AttestCommand
-	(*UpdateSettingsCommand)(nil),       // 74: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 75: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 76: cervane.v1.DayCommand
-	(*Error)(nil),                       // 77: cervane.v1.Error
-	(*Actor)(nil),                       // 78: cervane.v1.Actor
-	(*Obligation)(nil),                  // 79: cervane.v1.Obligation
-	(*Account)(nil),                     // 80: cervane.v1.Account
-	(*LegStatus)(nil),                   // 81: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 82: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 83: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 84: cervane.v1.DayResult
-	(*Trade)(nil),                       // 85: cervane.v1.Trade
-	(*Withdrawal)(nil),                  // 86: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 87: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 88: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 89: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 90: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 91: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 92: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 93: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 94: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 95: cervane.v1.ClosePreviewQuery
-	(*TradesQuery)(nil),                 // 96: cervane.v1.TradesQuery
-	(*LiquidityQuery)(nil),              // 97: cervane.v1.LiquidityQuery
-	(ObligationEligibility)(0),          // 98: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 99: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 100: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 101: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 102: cervane.v1.Position
-	(*Backing)(nil),                     // 103: cervane.v1.Backing
-	(*Payout)(nil),                      // 104: cervane.v1.Payout
-	(*DerivedRefusal)(nil),              // 105: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 106: cervane.v1.ClosePreview
-	(*PreviewRemainder)(nil),            // 107: cervane.v1.PreviewRemainder
-	(*LiquidityResult)(nil),             // 108: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 109: cervane.v1.CycleStatus
+	(*WaitingLegs)(nil),                 // 19: cervane.v1.WaitingLegs
+	(*LostLegs)(nil),                    // 20: cervane.v1.LostLegs
+	(*RecordAnswersCommand)(nil),        // 21: cervane.v1.RecordAnswersCommand
+	(*ConflictRecord)(nil),              // 22: cervane.v1.ConflictRecord
+	(*RefundRecord)(nil),                // 23: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),            // 24: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),        // 25: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),               // 26: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),             // 27: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),          // 28: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),               // 29: cervane.v1.RetainCommand
+	(*LockCommand)(nil),                 // 30: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),                // 31: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),                // 32: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),          // 33: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),                // 34: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),                 // 35: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),              // 36: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                    // 37: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),             // 38: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),                // 39: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),              // 40: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),            // 41: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),           // 42: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),                  // 43: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),               // 44: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),              // 45: cervane.v1.OpenStateQuery
+	(*NotDuePairsQuery)(nil),            // 46: cervane.v1.NotDuePairsQuery
+	(*NotDuePair)(nil),                  // 47: cervane.v1.NotDuePair
+	(*AccountsQuery)(nil),               // 48: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),            // 49: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),               // 50: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),         // 51: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),            // 52: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),              // 53: cervane.v1.OpenSwapsQuery
+	(*ClaimedSwapsQuery)(nil),           // 54: cervane.v1.ClaimedSwapsQuery
+	(*RevealsQuery)(nil),                // 55: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),      // 56: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),              // 57: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),           // 58: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),               // 59: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),              // 60: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),           // 61: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),                // 62: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),            // 63: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),                  // 64: cervane.v1.SwapRecord
+	(*LegRecord)(nil),                   // 65: cervane.v1.LegRecord
+	(*WaitingLegs_Pair)(nil),            // 66: cervane.v1.WaitingLegs.Pair
+	nil,                                 // 67: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*PostTradeRequest)(nil),            // 68: cervane.v1.PostTradeRequest
+	(*CancelTradeRequest)(nil),          // 69: cervane.v1.CancelTradeRequest
+	(*JobLease)(nil),                    // 70: cervane.v1.JobLease
+	(*DecideWithdrawalRequest)(nil),     // 71: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 72: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 73: cervane.v1.SetApprovalThresholdRequest
+	(*BindVaultRequest)(nil),            // 74: cervane.v1.BindVaultRequest
+	(*AttestCommand)(nil),               // 75: cervane.v1.AttestCommand
+	(*UpdateSettingsCommand)(nil),       // 76: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 77: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 78: cervane.v1.DayCommand
+	(*Error)(nil),                       // 79: cervane.v1.Error
+	(*Actor)(nil),                       // 80: cervane.v1.Actor
+	(*Obligation)(nil),                  // 81: cervane.v1.Obligation
+	(*Account)(nil),                     // 82: cervane.v1.Account
+	(*LegStatus)(nil),                   // 83: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 84: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 85: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 86: cervane.v1.DayResult
+	(*Trade)(nil),                       // 87: cervane.v1.Trade
+	(*Withdrawal)(nil),                  // 88: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 89: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 90: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 91: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 92: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 93: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 94: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 95: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 96: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 97: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 98: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 99: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 100: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 101: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 102: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 103: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 104: cervane.v1.Position
+	(*Backing)(nil),                     // 105: cervane.v1.Backing
+	(*Payout)(nil),                      // 106: cervane.v1.Payout
+	(*DerivedRefusal)(nil),              // 107: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 108: cervane.v1.ClosePreview
+	(*PreviewRemainder)(nil),            // 109: cervane.v1.PreviewRemainder
+	(*LiquidityResult)(nil),             // 110: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 111: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -7111,139 +7272,141 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	66,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
-	67,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
-	68,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
-	69,  // 16: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
-	70,  // 17: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
-	71,  // 18: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	72,  // 19: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
-	73,  // 20: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
-	74,  // 21: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	75,  // 22: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	68,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
+	69,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
+	70,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
+	71,  // 16: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	72,  // 17: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	73,  // 18: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	74,  // 19: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
+	75,  // 20: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
+	76,  // 21: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	77,  // 22: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
 	12,  // 23: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 24: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	76,  // 25: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	26,  // 26: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	25,  // 27: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	20,  // 28: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	29,  // 29: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	30,  // 30: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	31,  // 31: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	32,  // 32: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	28,  // 33: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	24,  // 34: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	78,  // 25: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	27,  // 26: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	26,  // 27: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	21,  // 28: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	30,  // 29: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	31,  // 30: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	32,  // 31: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	33,  // 32: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	29,  // 33: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	25,  // 34: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
 	18,  // 35: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	77,  // 36: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	79,  // 36: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,   // 37: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	78,  // 38: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	80,  // 38: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,   // 39: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	77,  // 40: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	79,  // 41: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	80,  // 42: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	81,  // 43: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	82,  // 44: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	83,  // 45: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	84,  // 46: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	85,  // 47: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
-	86,  // 48: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	87,  // 49: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	77,  // 50: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	80,  // 51: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	88,  // 52: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	82,  // 53: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	89,  // 54: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	79,  // 40: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	81,  // 41: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	82,  // 42: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	83,  // 43: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	84,  // 44: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	85,  // 45: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	86,  // 46: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	87,  // 47: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
+	88,  // 48: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	89,  // 49: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	79,  // 50: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	82,  // 51: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	90,  // 52: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	84,  // 53: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	91,  // 54: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
 	5,   // 55: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	19,  // 56: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	90,  // 57: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	91,  // 58: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	23,  // 59: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	22,  // 60: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	21,  // 61: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	33,  // 62: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	82,  // 63: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	41,  // 64: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	47,  // 65: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	48,  // 66: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	51,  // 67: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	52,  // 68: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	54,  // 69: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	44,  // 70: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	55,  // 71: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	56,  // 72: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	57,  // 73: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	58,  // 74: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	59,  // 75: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	42,  // 76: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	43,  // 77: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	92,  // 78: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	92,  // 79: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	92,  // 80: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
-	93,  // 81: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	50,  // 82: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	94,  // 83: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	40,  // 84: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 85: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 86: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	35,  // 87: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	39,  // 88: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	53,  // 89: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	45,  // 90: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	95,  // 91: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	96,  // 92: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	97,  // 93: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	36,  // 94: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 95: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 96: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 97: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 98: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	83,  // 99: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	98,  // 100: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	49,  // 101: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	77,  // 102: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	61,  // 103: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	80,  // 104: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	79,  // 105: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	62,  // 106: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 107: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	99,  // 108: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	100, // 109: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	46,  // 110: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	101, // 111: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	102, // 112: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	102, // 113: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 114: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	86,  // 115: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	87,  // 116: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	103, // 117: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
-	104, // 118: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
-	88,  // 119: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 120: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	84,  // 121: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	105, // 122: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 123: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 124: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 125: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 126: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	90,  // 127: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	106, // 128: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	107, // 129: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
-	85,  // 130: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	108, // 131: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	65,  // 132: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 133: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	63,  // 134: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	82,  // 135: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	109, // 136: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	90,  // 137: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	64,  // 138: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	91,  // 139: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	81,  // 140: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	20,  // 56: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	19,  // 57: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
+	66,  // 58: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
+	92,  // 59: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	93,  // 60: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	24,  // 61: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	23,  // 62: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	22,  // 63: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	34,  // 64: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	84,  // 65: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	42,  // 66: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	48,  // 67: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	49,  // 68: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	52,  // 69: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	53,  // 70: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	55,  // 71: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	45,  // 72: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	56,  // 73: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	57,  // 74: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	58,  // 75: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	59,  // 76: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	60,  // 77: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	43,  // 78: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	44,  // 79: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	94,  // 80: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	94,  // 81: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	94,  // 82: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	95,  // 83: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	51,  // 84: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	96,  // 85: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	41,  // 86: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 87: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 88: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	36,  // 89: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	40,  // 90: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	54,  // 91: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	46,  // 92: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	97,  // 93: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	98,  // 94: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	99,  // 95: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	37,  // 96: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	39,  // 97: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	34,  // 98: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 99: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 100: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	85,  // 101: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	100, // 102: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	50,  // 103: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	79,  // 104: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	62,  // 105: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	82,  // 106: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	81,  // 107: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	63,  // 108: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	32,  // 109: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	101, // 110: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	102, // 111: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	47,  // 112: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	103, // 113: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	104, // 114: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	104, // 115: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 116: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	88,  // 117: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	89,  // 118: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	105, // 119: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	106, // 120: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	90,  // 121: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 122: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	86,  // 123: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	107, // 124: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	27,  // 125: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	26,  // 126: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	38,  // 127: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	23,  // 128: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	92,  // 129: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	108, // 130: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	109, // 131: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	87,  // 132: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	110, // 133: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	67,  // 134: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 135: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	64,  // 136: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	84,  // 137: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	111, // 138: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	92,  // 139: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	65,  // 140: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	93,  // 141: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	83,  // 142: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -7308,8 +7471,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*CompletionCommand_RestoreDebt)(nil),
 		(*CompletionCommand_CompleteLegs)(nil),
 		(*CompletionCommand_Finish)(nil),
+		(*CompletionCommand_ListWaitingLegs)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -7343,15 +7507,15 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Trades)(nil),
 		(*LedgerQuery_Liquidity)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

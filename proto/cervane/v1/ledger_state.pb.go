@@ -149,6 +149,7 @@ type LedgerSnapshotHeader struct {
 	PendingApprovals   []*PendingApproval `protobuf:"bytes,251,rep,name=pending_approvals,json=pendingApprovals,proto3" json:"pending_approvals,omitempty"`
 	Backing            *Backing           `protobuf:"bytes,252,opt,name=backing,proto3" json:"backing,omitempty"`
 	Payouts            []*Payout          `protobuf:"bytes,253,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	WaitingLegs        *WaitingLegs       `protobuf:"bytes,330,opt,name=waiting_legs,json=waitingLegs,proto3" json:"waiting_legs,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *LedgerSnapshotHeader) GetBacking() *Backing {
 func (x *LedgerSnapshotHeader) GetPayouts() []*Payout {
 	if x != nil {
 		return x.Payouts
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetWaitingLegs() *WaitingLegs {
+	if x != nil {
+		return x.WaitingLegs
 	}
 	return nil
 }
@@ -699,7 +707,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xd9\b\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\x96\t\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -723,7 +731,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
 	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\x12.\n" +
 	"\abacking\x18\xfc\x01 \x01(\v2\x13.cervane.v1.BackingR\abacking\x12-\n" +
-	"\apayouts\x18\xfd\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\"\xa9\x01\n" +
+	"\apayouts\x18\xfd\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\x12;\n" +
+	"\fwaiting_legs\x18\xca\x02 \x01(\v2\x17.cervane.v1.WaitingLegsR\vwaitingLegs\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
@@ -785,9 +794,10 @@ var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*Withdrawal)(nil),           // 15: cervane.v1.Withdrawal
 	(*Backing)(nil),              // 16: cervane.v1.Backing
 	(*Payout)(nil),               // 17: cervane.v1.Payout
-	(*Approval)(nil),             // 18: cervane.v1.Approval
-	(*LedgerCommand)(nil),        // 19: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),         // 20: cervane.v1.LedgerResult
+	(*WaitingLegs)(nil),          // 18: cervane.v1.WaitingLegs
+	(*Approval)(nil),             // 19: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 20: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 21: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
@@ -805,14 +815,15 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	2,  // 12: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
 	16, // 13: cervane.v1.LedgerSnapshotHeader.backing:type_name -> cervane.v1.Backing
 	17, // 14: cervane.v1.LedgerSnapshotHeader.payouts:type_name -> cervane.v1.Payout
-	18, // 15: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	19, // 16: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	20, // 17: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 15: cervane.v1.LedgerSnapshotHeader.waiting_legs:type_name -> cervane.v1.WaitingLegs
+	19, // 16: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	20, // 17: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	21, // 18: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
