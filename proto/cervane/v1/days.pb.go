@@ -577,9 +577,11 @@ type TimeZone struct {
 	// In order of time. The first also applies before its from_ms, and none means UTC.
 	Offsets []*ZoneOffset `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty"`
 	// It rises with each change.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// From version 8 on: the time and the weekdays of a schedule with pay_due, so that every ledger expects its closes.
+	PayingSchedule *CloseSchedule `protobuf:"bytes,4,opt,name=paying_schedule,json=payingSchedule,proto3" json:"paying_schedule,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimeZone) Reset() {
@@ -631,6 +633,13 @@ func (x *TimeZone) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *TimeZone) GetPayingSchedule() *CloseSchedule {
+	if x != nil {
+		return x.PayingSchedule
+	}
+	return nil
 }
 
 // ZoneOffset is local time less UTC, from from_ms until the next offset.
@@ -841,8 +850,11 @@ type UnpaidDebt struct {
 	Reference      string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string                 `protobuf:"bytes,6,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
 	IsHeld         bool                   `protobuf:"varint,7,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only with ArchiveIndex.has_paid_due: the debt is held, a party is suspended or the debtor has no mandate, so the
+	// close could not pay it. Also true if the debt's hold or terms, or a party's controls, changed after the cut-off.
+	IsExcluded    bool `protobuf:"varint,8,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnpaidDebt) Reset() {
@@ -924,6 +936,13 @@ func (x *UnpaidDebt) GetIsHeld() bool {
 	return false
 }
 
+func (x *UnpaidDebt) GetIsExcluded() bool {
+	if x != nil {
+		return x.IsExcluded
+	}
+	return false
+}
+
 // ArchiveIndex lists the blocks of one ledger's day.
 type ArchiveIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -944,8 +963,12 @@ type ArchiveIndex struct {
 	PreviousSha256 []byte `protobuf:"bytes,12,opt,name=previous_sha256,json=previousSha256,proto3" json:"previous_sha256,omitempty"`
 	// False for a day that release 0.3.0 has closed, whose unpaid debts may lack some or include later value dates.
 	HasExactUnpaid bool `protobuf:"varint,80,opt,name=has_exact_unpaid,json=hasExactUnpaid,proto3" json:"has_exact_unpaid,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// False for a day that release 0.5.0 or an earlier one has closed, whose set_off_amount includes intraday set-offs.
+	HasExactTotals bool `protobuf:"varint,13,opt,name=has_exact_totals,json=hasExactTotals,proto3" json:"has_exact_totals,omitempty"`
+	// As in LedgerDay.
+	HasPaidDue    bool `protobuf:"varint,14,opt,name=has_paid_due,json=hasPaidDue,proto3" json:"has_paid_due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveIndex) Reset() {
@@ -1065,6 +1088,20 @@ func (x *ArchiveIndex) GetPreviousSha256() []byte {
 func (x *ArchiveIndex) GetHasExactUnpaid() bool {
 	if x != nil {
 		return x.HasExactUnpaid
+	}
+	return false
+}
+
+func (x *ArchiveIndex) GetHasExactTotals() bool {
+	if x != nil {
+		return x.HasExactTotals
+	}
+	return false
+}
+
+func (x *ArchiveIndex) GetHasPaidDue() bool {
+	if x != nil {
+		return x.HasPaidDue
 	}
 	return false
 }
@@ -1281,7 +1318,9 @@ type DayState struct {
 	// From version 7 on, on ledgers 1 and 2: the first proposal with the latest previous_date.
 	CloseProposal *CloseProposal `protobuf:"bytes,30,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
 	// From version 7 on, on ledger 2, which leads no close without it.
-	CalendarCopy  *CalendarCopy `protobuf:"bytes,31,opt,name=calendar_copy,json=calendarCopy,proto3" json:"calendar_copy,omitempty"`
+	CalendarCopy *CalendarCopy `protobuf:"bytes,31,opt,name=calendar_copy,json=calendarCopy,proto3" json:"calendar_copy,omitempty"`
+	// From version 8 on: the latest paying close that has begun, or was due to, before the next value date started.
+	AwaitedClose  *AwaitedClose `protobuf:"bytes,32,opt,name=awaited_close,json=awaitedClose,proto3" json:"awaited_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1453,66 @@ func (x *DayState) GetCalendarCopy() *CalendarCopy {
 	return nil
 }
 
+func (x *DayState) GetAwaitedClose() *AwaitedClose {
+	if x != nil {
+		return x.AwaitedClose
+	}
+	return nil
+}
+
+// AwaitedClose delays the value dates after date until the cut-off of date, or until until_ms if its close has not begun.
+type AwaitedClose struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedClose) Reset() {
+	*x = AwaitedClose{}
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedClose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedClose) ProtoMessage() {}
+
+func (x *AwaitedClose) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedClose.ProtoReflect.Descriptor instead.
+func (*AwaitedClose) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AwaitedClose) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *AwaitedClose) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // CloseProposal is a candidate for the close after previous_date. Its other fields are as in LedgerDay.
 type CloseProposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1428,7 +1527,7 @@ type CloseProposal struct {
 
 func (x *CloseProposal) Reset() {
 	*x = CloseProposal{}
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1539,7 @@ func (x *CloseProposal) String() string {
 func (*CloseProposal) ProtoMessage() {}
 
 func (x *CloseProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1552,7 @@ func (x *CloseProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProposal.ProtoReflect.Descriptor instead.
 func (*CloseProposal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseProposal) GetPreviousDate() uint32 {
@@ -1509,7 +1608,7 @@ type CalendarCopy struct {
 
 func (x *CalendarCopy) Reset() {
 	*x = CalendarCopy{}
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1620,7 @@ func (x *CalendarCopy) String() string {
 func (*CalendarCopy) ProtoMessage() {}
 
 func (x *CalendarCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1633,7 @@ func (x *CalendarCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarCopy.ProtoReflect.Descriptor instead.
 func (*CalendarCopy) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CalendarCopy) GetRevision() uint64 {
@@ -1591,7 +1690,7 @@ type LaterChange struct {
 
 func (x *LaterChange) Reset() {
 	*x = LaterChange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1702,7 @@ func (x *LaterChange) String() string {
 func (*LaterChange) ProtoMessage() {}
 
 func (x *LaterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1715,7 @@ func (x *LaterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterChange.ProtoReflect.Descriptor instead.
 func (*LaterChange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LaterChange) GetDate() uint32 {
@@ -1673,13 +1772,21 @@ type LedgerDay struct {
 	PaysAtCutOff bool `protobuf:"varint,83,opt,name=pays_at_cut_off,json=paysAtCutOff,proto3" json:"pays_at_cut_off,omitempty"`
 	// From version 7 on: the cut-off has left out a ledger that was down, which then gets no cycle of a later day.
 	HasAbsentLedger bool `protobuf:"varint,14,opt,name=has_absent_ledger,json=hasAbsentLedger,proto3" json:"has_absent_ledger,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields exist from version 8 on. drain is set while a paying cut-off waits for the ledger's open legs.
+	Drain *LegDrain `protobuf:"bytes,15,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Only in a command: the cut-off pays nothing unless pays_at_cut_off is set, because the ledger may hold later funds.
+	SkipsPayments bool `protobuf:"varint,16,opt,name=skips_payments,json=skipsPayments,proto3" json:"skips_payments,omitempty"`
+	// Set with the cut-off: no account closes the day with both funds and an unpaid debt that is not excluded.
+	HasPaidDue bool `protobuf:"varint,17,opt,name=has_paid_due,json=hasPaidDue,proto3" json:"has_paid_due,omitempty"`
+	// From that cut-off to the fence: a bit for the number of each account with such a debt. No leg of the day pays it.
+	UnpaidDebtors []uint64 `protobuf:"fixed64,18,rep,packed,name=unpaid_debtors,json=unpaidDebtors,proto3" json:"unpaid_debtors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
 	*x = LedgerDay{}
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1798,7 @@ func (x *LedgerDay) String() string {
 func (*LedgerDay) ProtoMessage() {}
 
 func (x *LedgerDay) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1811,7 @@ func (x *LedgerDay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDay.ProtoReflect.Descriptor instead.
 func (*LedgerDay) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerDay) GetDate() uint32 {
@@ -1833,6 +1940,106 @@ func (x *LedgerDay) GetHasAbsentLedger() bool {
 	return false
 }
 
+func (x *LedgerDay) GetDrain() *LegDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *LedgerDay) GetSkipsPayments() bool {
+	if x != nil {
+		return x.SkipsPayments
+	}
+	return false
+}
+
+func (x *LedgerDay) GetHasPaidDue() bool {
+	if x != nil {
+		return x.HasPaidDue
+	}
+	return false
+}
+
+func (x *LedgerDay) GetUnpaidDebtors() []uint64 {
+	if x != nil {
+		return x.UnpaidDebtors
+	}
+	return nil
+}
+
+// LegDrain is a ledger's wait for its open legs, each of which could end with funds for a due debt.
+type LegDrain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested cut-off, which the ledger makes by itself. New legs wait in their queues until then, or until until_ms.
+	// Absent after until_ms.
+	CutOff       *LedgerDay `protobuf:"bytes,1,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	UntilMs      int64      `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	AttemptCount uint32     `protobuf:"varint,3,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	// Unless 0, the legs with a first timeout up to this time have outlasted until_ms, and one of them is still open.
+	AwaitedFirstTimeoutMs int64 `protobuf:"varint,4,opt,name=awaited_first_timeout_ms,json=awaitedFirstTimeoutMs,proto3" json:"awaited_first_timeout_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *LegDrain) Reset() {
+	*x = LegDrain{}
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegDrain) ProtoMessage() {}
+
+func (x *LegDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegDrain.ProtoReflect.Descriptor instead.
+func (*LegDrain) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LegDrain) GetCutOff() *LedgerDay {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
+}
+
+func (x *LegDrain) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *LegDrain) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
+}
+
+func (x *LegDrain) GetAwaitedFirstTimeoutMs() int64 {
+	if x != nil {
+		return x.AwaitedFirstTimeoutMs
+	}
+	return 0
+}
+
 // DaySeal makes one version of a day's statements the final one.
 type DaySeal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1857,7 +2064,7 @@ type DaySeal struct {
 
 func (x *DaySeal) Reset() {
 	*x = DaySeal{}
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2076,7 @@ func (x *DaySeal) String() string {
 func (*DaySeal) ProtoMessage() {}
 
 func (x *DaySeal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2089,7 @@ func (x *DaySeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DaySeal.ProtoReflect.Descriptor instead.
 func (*DaySeal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DaySeal) GetDate() uint32 {
@@ -1976,7 +2183,7 @@ type DayCommand struct {
 
 func (x *DayCommand) Reset() {
 	*x = DayCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2195,7 @@ func (x *DayCommand) String() string {
 func (*DayCommand) ProtoMessage() {}
 
 func (x *DayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2208,7 @@ func (x *DayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayCommand.ProtoReflect.Descriptor instead.
 func (*DayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DayCommand) GetKind() isDayCommand_Kind {
@@ -2130,8 +2337,8 @@ type isDayCommand_Kind interface {
 
 type DayCommand_Advance struct {
 	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
-	// lease_holder, is_reapplied, actor, has_absent_ledger, all_refuse_later_legs and pays_at_cut_off. With date 0, it
-	// only makes the ledger retain its history.
+	// lease_holder, is_reapplied, actor, has_absent_ledger, all_refuse_later_legs, pays_at_cut_off and skips_payments.
+	// With date 0, it only makes the ledger retain its history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -2222,7 +2429,7 @@ type ClosePayments struct {
 
 func (x *ClosePayments) Reset() {
 	*x = ClosePayments{}
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2441,7 @@ func (x *ClosePayments) String() string {
 func (*ClosePayments) ProtoMessage() {}
 
 func (x *ClosePayments) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2454,7 @@ func (x *ClosePayments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePayments.ProtoReflect.Descriptor instead.
 func (*ClosePayments) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClosePayments) GetDate() uint32 {
@@ -2315,7 +2522,7 @@ type PayDueCommand struct {
 
 func (x *PayDueCommand) Reset() {
 	*x = PayDueCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2534,7 @@ func (x *PayDueCommand) String() string {
 func (*PayDueCommand) ProtoMessage() {}
 
 func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2547,7 @@ func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDueCommand.ProtoReflect.Descriptor instead.
 func (*PayDueCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PayDueCommand) GetDate() uint32 {
@@ -2375,7 +2582,7 @@ type StoreBlocksCommand struct {
 
 func (x *StoreBlocksCommand) Reset() {
 	*x = StoreBlocksCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2594,7 @@ func (x *StoreBlocksCommand) String() string {
 func (*StoreBlocksCommand) ProtoMessage() {}
 
 func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2607,7 @@ func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBlocksCommand.ProtoReflect.Descriptor instead.
 func (*StoreBlocksCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreBlocksCommand) GetDate() uint32 {
@@ -2430,7 +2637,7 @@ type SetCloseScheduleRequest struct {
 
 func (x *SetCloseScheduleRequest) Reset() {
 	*x = SetCloseScheduleRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[23]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2649,7 @@ func (x *SetCloseScheduleRequest) String() string {
 func (*SetCloseScheduleRequest) ProtoMessage() {}
 
 func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[23]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2662,7 @@ func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCloseScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetCloseScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetCloseScheduleRequest) GetRequestId() string {
@@ -2489,7 +2696,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[24]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2708,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[24]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2721,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmTimeRequest) GetGapUntilMs() int64 {
@@ -2539,7 +2746,7 @@ type DayQuery struct {
 
 func (x *DayQuery) Reset() {
 	*x = DayQuery{}
-	mi := &file_cervane_v1_days_proto_msgTypes[25]
+	mi := &file_cervane_v1_days_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2758,7 @@ func (x *DayQuery) String() string {
 func (*DayQuery) ProtoMessage() {}
 
 func (x *DayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[25]
+	mi := &file_cervane_v1_days_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2771,7 @@ func (x *DayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayQuery.ProtoReflect.Descriptor instead.
 func (*DayQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DayQuery) GetKind() isDayQuery_Kind {
@@ -2655,7 +2862,7 @@ type JournalRange struct {
 
 func (x *JournalRange) Reset() {
 	*x = JournalRange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[26]
+	mi := &file_cervane_v1_days_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2874,7 @@ func (x *JournalRange) String() string {
 func (*JournalRange) ProtoMessage() {}
 
 func (x *JournalRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[26]
+	mi := &file_cervane_v1_days_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2887,7 @@ func (x *JournalRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRange.ProtoReflect.Descriptor instead.
 func (*JournalRange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JournalRange) GetAfterCursor() uint64 {
@@ -2742,7 +2949,7 @@ type DayResult struct {
 
 func (x *DayResult) Reset() {
 	*x = DayResult{}
-	mi := &file_cervane_v1_days_proto_msgTypes[27]
+	mi := &file_cervane_v1_days_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2961,7 @@ func (x *DayResult) String() string {
 func (*DayResult) ProtoMessage() {}
 
 func (x *DayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[27]
+	mi := &file_cervane_v1_days_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2974,7 @@ func (x *DayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayResult.ProtoReflect.Descriptor instead.
 func (*DayResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DayResult) GetDay() *LedgerDay {
@@ -2909,7 +3116,7 @@ type ShardDayStatus struct {
 
 func (x *ShardDayStatus) Reset() {
 	*x = ShardDayStatus{}
-	mi := &file_cervane_v1_days_proto_msgTypes[28]
+	mi := &file_cervane_v1_days_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3128,7 @@ func (x *ShardDayStatus) String() string {
 func (*ShardDayStatus) ProtoMessage() {}
 
 func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[28]
+	mi := &file_cervane_v1_days_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3141,7 @@ func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDayStatus.ProtoReflect.Descriptor instead.
 func (*ShardDayStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardDayStatus) GetBusinessDate() uint32 {
@@ -3031,11 +3238,12 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\"=\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"l\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xb0\x01\n" +
 	"\bTimeZone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\aoffsets\x18\x02 \x03(\v2\x16.cervane.v1.ZoneOffsetR\aoffsets\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"B\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12B\n" +
+	"\x0fpaying_schedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\x0epayingSchedule\"B\n" +
 	"\n" +
 	"ZoneOffset\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1b\n" +
@@ -3056,7 +3264,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\rhas_next_part\x18\v \x01(\bR\vhasNextPart\x12$\n" +
 	"\x0ecut_off_cursor\x18\f \x01(\x04R\fcutOffCursor\x12!\n" +
 	"\rcut_off_at_ms\x18\r \x01(\x03R\n" +
-	"cutOffAtMs\"\xdd\x01\n" +
+	"cutOffAtMs\"\xfe\x01\n" +
 	"\n" +
 	"UnpaidDebt\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12#\n" +
@@ -3065,7 +3273,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x06 \x01(\tR\x0ecounterpartyId\x12\x17\n" +
-	"\ais_held\x18\a \x01(\bR\x06isHeld\"\xee\x03\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\x12\x1f\n" +
+	"\vis_excluded\x18\b \x01(\bR\n" +
+	"isExcluded\"\xba\x04\n" +
 	"\fArchiveIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\tR\x04date\x12#\n" +
@@ -3081,7 +3291,10 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\v2\x15.cervane.v1.DayTotalsR\x06totals\x125\n" +
 	"\x06blocks\x18\v \x03(\v2\x1d.cervane.v1.ArchiveBlockEntryR\x06blocks\x12'\n" +
 	"\x0fprevious_sha256\x18\f \x01(\fR\x0epreviousSha256\x12(\n" +
-	"\x10has_exact_unpaid\x18P \x01(\bR\x0ehasExactUnpaid\"\xe0\x01\n" +
+	"\x10has_exact_unpaid\x18P \x01(\bR\x0ehasExactUnpaid\x12(\n" +
+	"\x10has_exact_totals\x18\r \x01(\bR\x0ehasExactTotals\x12 \n" +
+	"\fhas_paid_due\x18\x0e \x01(\bR\n" +
+	"hasPaidDue\"\xe0\x01\n" +
 	"\x11ArchiveBlockEntry\x127\n" +
 	"\blocation\x18\x01 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12+\n" +
@@ -3093,7 +3306,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\xef\x05\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\xae\x06\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
@@ -3109,7 +3322,11 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x14moved_archive_cursor\x18\n" +
 	" \x01(\x04R\x12movedArchiveCursor\x12@\n" +
 	"\x0eclose_proposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12=\n" +
-	"\rcalendar_copy\x18\x1f \x01(\v2\x18.cervane.v1.CalendarCopyR\fcalendarCopy\"\xad\x01\n" +
+	"\rcalendar_copy\x18\x1f \x01(\v2\x18.cervane.v1.CalendarCopyR\fcalendarCopy\x12=\n" +
+	"\rawaited_close\x18  \x01(\v2\x18.cervane.v1.AwaitedCloseR\fawaitedClose\"=\n" +
+	"\fAwaitedClose\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\rR\x04date\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xad\x01\n" +
 	"\rCloseProposal\x12#\n" +
 	"\rprevious_date\x18\x01 \x01(\rR\fpreviousDate\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\rR\x04date\x12\x17\n" +
@@ -3126,7 +3343,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xca\x05\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xe6\x06\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -3147,7 +3364,17 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\x12/\n" +
 	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\x12%\n" +
 	"\x0fpays_at_cut_off\x18S \x01(\bR\fpaysAtCutOff\x12*\n" +
-	"\x11has_absent_ledger\x18\x0e \x01(\bR\x0fhasAbsentLedger\"\xea\x02\n" +
+	"\x11has_absent_ledger\x18\x0e \x01(\bR\x0fhasAbsentLedger\x12*\n" +
+	"\x05drain\x18\x0f \x01(\v2\x14.cervane.v1.LegDrainR\x05drain\x12%\n" +
+	"\x0eskips_payments\x18\x10 \x01(\bR\rskipsPayments\x12 \n" +
+	"\fhas_paid_due\x18\x11 \x01(\bR\n" +
+	"hasPaidDue\x12%\n" +
+	"\x0eunpaid_debtors\x18\x12 \x03(\x06R\runpaidDebtors\"\xb3\x01\n" +
+	"\bLegDrain\x12.\n" +
+	"\acut_off\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x06cutOff\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12#\n" +
+	"\rattempt_count\x18\x03 \x01(\rR\fattemptCount\x127\n" +
+	"\x18awaited_first_timeout_ms\x18\x04 \x01(\x03R\x15awaitedFirstTimeoutMs\"\xea\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -3269,7 +3496,7 @@ func file_cervane_v1_days_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_days_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cervane_v1_days_proto_goTypes = []any{
 	(DayPhase)(0),                   // 0: cervane.v1.DayPhase
 	(StatementFormat)(0),            // 1: cervane.v1.StatementFormat
@@ -3287,75 +3514,81 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*ArchiveBlock)(nil),            // 13: cervane.v1.ArchiveBlock
 	(*ArchiveLocation)(nil),         // 14: cervane.v1.ArchiveLocation
 	(*DayState)(nil),                // 15: cervane.v1.DayState
-	(*CloseProposal)(nil),           // 16: cervane.v1.CloseProposal
-	(*CalendarCopy)(nil),            // 17: cervane.v1.CalendarCopy
-	(*LaterChange)(nil),             // 18: cervane.v1.LaterChange
-	(*LedgerDay)(nil),               // 19: cervane.v1.LedgerDay
-	(*DaySeal)(nil),                 // 20: cervane.v1.DaySeal
-	(*DayCommand)(nil),              // 21: cervane.v1.DayCommand
-	(*ClosePayments)(nil),           // 22: cervane.v1.ClosePayments
-	(*PayDueCommand)(nil),           // 23: cervane.v1.PayDueCommand
-	(*StoreBlocksCommand)(nil),      // 24: cervane.v1.StoreBlocksCommand
-	(*SetCloseScheduleRequest)(nil), // 25: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),      // 26: cervane.v1.ConfirmTimeRequest
-	(*DayQuery)(nil),                // 27: cervane.v1.DayQuery
-	(*JournalRange)(nil),            // 28: cervane.v1.JournalRange
-	(*DayResult)(nil),               // 29: cervane.v1.DayResult
-	(*ShardDayStatus)(nil),          // 30: cervane.v1.ShardDayStatus
-	(*Actor)(nil),                   // 31: cervane.v1.Actor
-	(*StatementEntry)(nil),          // 32: cervane.v1.StatementEntry
-	(*ActionBatch)(nil),             // 33: cervane.v1.ActionBatch
+	(*AwaitedClose)(nil),            // 16: cervane.v1.AwaitedClose
+	(*CloseProposal)(nil),           // 17: cervane.v1.CloseProposal
+	(*CalendarCopy)(nil),            // 18: cervane.v1.CalendarCopy
+	(*LaterChange)(nil),             // 19: cervane.v1.LaterChange
+	(*LedgerDay)(nil),               // 20: cervane.v1.LedgerDay
+	(*LegDrain)(nil),                // 21: cervane.v1.LegDrain
+	(*DaySeal)(nil),                 // 22: cervane.v1.DaySeal
+	(*DayCommand)(nil),              // 23: cervane.v1.DayCommand
+	(*ClosePayments)(nil),           // 24: cervane.v1.ClosePayments
+	(*PayDueCommand)(nil),           // 25: cervane.v1.PayDueCommand
+	(*StoreBlocksCommand)(nil),      // 26: cervane.v1.StoreBlocksCommand
+	(*SetCloseScheduleRequest)(nil), // 27: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),      // 28: cervane.v1.ConfirmTimeRequest
+	(*DayQuery)(nil),                // 29: cervane.v1.DayQuery
+	(*JournalRange)(nil),            // 30: cervane.v1.JournalRange
+	(*DayResult)(nil),               // 31: cervane.v1.DayResult
+	(*ShardDayStatus)(nil),          // 32: cervane.v1.ShardDayStatus
+	(*Actor)(nil),                   // 33: cervane.v1.Actor
+	(*StatementEntry)(nil),          // 34: cervane.v1.StatementEntry
+	(*ActionBatch)(nil),             // 35: cervane.v1.ActionBatch
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
-	31, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
+	33, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
 	0,  // 3: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
 	4,  // 4: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
 	8,  // 5: cervane.v1.TimeZone.offsets:type_name -> cervane.v1.ZoneOffset
-	32, // 6: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
-	10, // 7: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
-	4,  // 8: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
-	12, // 9: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
-	14, // 10: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
-	9,  // 11: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
-	19, // 12: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
-	5,  // 13: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	33, // 14: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
-	7,  // 15: cervane.v1.DayState.time_zone:type_name -> cervane.v1.TimeZone
-	6,  // 16: cervane.v1.DayState.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	16, // 17: cervane.v1.DayState.close_proposal:type_name -> cervane.v1.CloseProposal
-	17, // 18: cervane.v1.DayState.calendar_copy:type_name -> cervane.v1.CalendarCopy
-	31, // 19: cervane.v1.CloseProposal.actor:type_name -> cervane.v1.Actor
-	5,  // 20: cervane.v1.CalendarCopy.schedule:type_name -> cervane.v1.CloseSchedule
-	0,  // 21: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	20, // 22: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	31, // 23: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
-	14, // 24: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 25: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	14, // 26: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
-	19, // 27: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	23, // 28: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	24, // 29: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	20, // 30: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	25, // 31: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 32: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
-	26, // 33: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
-	20, // 34: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
-	17, // 35: cervane.v1.DayCommand.store_calendar_copy:type_name -> cervane.v1.CalendarCopy
-	10, // 36: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 37: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	28, // 38: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	14, // 39: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	19, // 40: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	15, // 41: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	16, // 42: cervane.v1.DayResult.proposal:type_name -> cervane.v1.CloseProposal
-	16, // 43: cervane.v1.ShardDayStatus.close_proposal:type_name -> cervane.v1.CloseProposal
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 6: cervane.v1.TimeZone.paying_schedule:type_name -> cervane.v1.CloseSchedule
+	34, // 7: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	10, // 8: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
+	4,  // 9: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
+	12, // 10: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
+	14, // 11: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
+	9,  // 12: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
+	20, // 13: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
+	5,  // 14: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
+	35, // 15: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
+	7,  // 16: cervane.v1.DayState.time_zone:type_name -> cervane.v1.TimeZone
+	6,  // 17: cervane.v1.DayState.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	17, // 18: cervane.v1.DayState.close_proposal:type_name -> cervane.v1.CloseProposal
+	18, // 19: cervane.v1.DayState.calendar_copy:type_name -> cervane.v1.CalendarCopy
+	16, // 20: cervane.v1.DayState.awaited_close:type_name -> cervane.v1.AwaitedClose
+	33, // 21: cervane.v1.CloseProposal.actor:type_name -> cervane.v1.Actor
+	5,  // 22: cervane.v1.CalendarCopy.schedule:type_name -> cervane.v1.CloseSchedule
+	0,  // 23: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	22, // 24: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	33, // 25: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	21, // 26: cervane.v1.LedgerDay.drain:type_name -> cervane.v1.LegDrain
+	20, // 27: cervane.v1.LegDrain.cut_off:type_name -> cervane.v1.LedgerDay
+	14, // 28: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 29: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	14, // 30: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
+	20, // 31: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	25, // 32: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	26, // 33: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	22, // 34: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	27, // 35: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 36: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
+	28, // 37: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
+	22, // 38: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
+	18, // 39: cervane.v1.DayCommand.store_calendar_copy:type_name -> cervane.v1.CalendarCopy
+	10, // 40: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 41: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	30, // 42: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	14, // 43: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	20, // 44: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	15, // 45: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	17, // 46: cervane.v1.DayResult.proposal:type_name -> cervane.v1.CloseProposal
+	17, // 47: cervane.v1.ShardDayStatus.close_proposal:type_name -> cervane.v1.CloseProposal
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -3366,7 +3599,7 @@ func file_cervane_v1_days_proto_init() {
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_days_proto_msgTypes[19].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[21].OneofWrappers = []any{
 		(*DayCommand_Advance)(nil),
 		(*DayCommand_PayDue)(nil),
 		(*DayCommand_StoreBlocks)(nil),
@@ -3379,7 +3612,7 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_MarkMoved)(nil),
 		(*DayCommand_StoreCalendarCopy)(nil),
 	}
-	file_cervane_v1_days_proto_msgTypes[25].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[27].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),
 		(*DayQuery_OpenLegsDate)(nil),
 		(*DayQuery_Journal)(nil),
@@ -3391,7 +3624,7 @@ func file_cervane_v1_days_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_days_proto_rawDesc), len(file_cervane_v1_days_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
