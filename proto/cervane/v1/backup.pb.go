@@ -766,15 +766,139 @@ func (x *ImportCopyResult) GetIsImported() bool {
 	return false
 }
 
-type GetBackupStatusRequest struct {
+type ClaimBackupDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     string                 `protobuf:"bytes,1,opt,name=directory" json:"directory,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId" json:"cluster_id,omitempty"`
+	KeyId         string                 `protobuf:"bytes,3,opt,name=key_id,json=keyId" json:"key_id,omitempty"`
+	Claim         *BackupClaim           `protobuf:"bytes,4,opt,name=claim" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimBackupDirectoryRequest) Reset() {
+	*x = ClaimBackupDirectoryRequest{}
+	mi := &file_cervane_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimBackupDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimBackupDirectoryRequest) ProtoMessage() {}
+
+func (x *ClaimBackupDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimBackupDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*ClaimBackupDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClaimBackupDirectoryRequest) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *ClaimBackupDirectoryRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ClaimBackupDirectoryRequest) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *ClaimBackupDirectoryRequest) GetClaim() *BackupClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// BackupClaim is the operator's decision to use a location.
+type BackupClaim struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RetentionNs int64                  `protobuf:"varint,1,opt,name=retention_ns,json=retentionNs" json:"retention_ns,omitempty"`
+	// A longer retention of the backup in the location takes precedence.
+	KeepsLongerRetention bool `protobuf:"varint,2,opt,name=keeps_longer_retention,json=keepsLongerRetention" json:"keeps_longer_retention,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *BackupClaim) Reset() {
+	*x = BackupClaim{}
+	mi := &file_cervane_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupClaim) ProtoMessage() {}
+
+func (x *BackupClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupClaim.ProtoReflect.Descriptor instead.
+func (*BackupClaim) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupClaim) GetRetentionNs() int64 {
+	if x != nil {
+		return x.RetentionNs
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetKeepsLongerRetention() bool {
+	if x != nil {
+		return x.KeepsLongerRetention
+	}
+	return false
+}
+
+type GetBackupStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The archive first checks that the location still has every object of the last copy.
+	ChecksObjects bool `protobuf:"varint,1,opt,name=checks_objects,json=checksObjects" json:"checks_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_cervane_v1_backup_proto_msgTypes[11]
+	mi := &file_cervane_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +910,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_backup_proto_msgTypes[11]
+	mi := &file_cervane_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +923,14 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetBackupStatusRequest) GetChecksObjects() bool {
+	if x != nil {
+		return x.ChecksObjects
+	}
+	return false
 }
 
 type BackupStatus struct {
@@ -816,7 +947,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_cervane_v1_backup_proto_msgTypes[12]
+	mi := &file_cervane_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +959,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_backup_proto_msgTypes[12]
+	mi := &file_cervane_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +972,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupStatus) GetLocation() string {
@@ -875,7 +1006,7 @@ type CheckpointRequest_Seal struct {
 
 func (x *CheckpointRequest_Seal) Reset() {
 	*x = CheckpointRequest_Seal{}
-	mi := &file_cervane_v1_backup_proto_msgTypes[13]
+	mi := &file_cervane_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1018,7 @@ func (x *CheckpointRequest_Seal) String() string {
 func (*CheckpointRequest_Seal) ProtoMessage() {}
 
 func (x *CheckpointRequest_Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_backup_proto_msgTypes[13]
+	mi := &file_cervane_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1053,7 @@ type ImportedCopyPart_Header struct {
 
 func (x *ImportedCopyPart_Header) Reset() {
 	*x = ImportedCopyPart_Header{}
-	mi := &file_cervane_v1_backup_proto_msgTypes[14]
+	mi := &file_cervane_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1065,7 @@ func (x *ImportedCopyPart_Header) String() string {
 func (*ImportedCopyPart_Header) ProtoMessage() {}
 
 func (x *ImportedCopyPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_backup_proto_msgTypes[14]
+	mi := &file_cervane_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,17 +1177,28 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\v2\x1b.cervane.v1.StoredChainLinkR\x04last\"3\n" +
 	"\x10ImportCopyResult\x12\x1f\n" +
 	"\vis_imported\x18\x01 \x01(\bR\n" +
-	"isImported\"\x18\n" +
-	"\x16GetBackupStatusRequest\"d\n" +
+	"isImported\"\xa0\x01\n" +
+	"\x1bClaimBackupDirectoryRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x15\n" +
+	"\x06key_id\x18\x03 \x01(\tR\x05keyId\x12-\n" +
+	"\x05claim\x18\x04 \x01(\v2\x17.cervane.v1.BackupClaimR\x05claim\"f\n" +
+	"\vBackupClaim\x12!\n" +
+	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x124\n" +
+	"\x16keeps_longer_retention\x18\x02 \x01(\bR\x14keepsLongerRetention\"?\n" +
+	"\x16GetBackupStatusRequest\x12%\n" +
+	"\x0echecks_objects\x18\x01 \x01(\bR\rchecksObjects\"d\n" +
 	"\fBackupStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1e\n" +
 	"\vcut_time_ms\x18\x02 \x01(\x03R\tcutTimeMs\x12\x18\n" +
-	"\aproblem\x18\x03 \x01(\tR\aproblem2\x81\x02\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem2\xdb\x02\n" +
 	"\rBackupService\x12S\n" +
 	"\x0eReadCheckpoint\x12\x1d.cervane.v1.CheckpointRequest\x1a\x1e.cervane.v1.CheckpointResponse(\x010\x01\x12J\n" +
 	"\n" +
 	"ImportCopy\x12\x1c.cervane.v1.ImportedCopyPart\x1a\x1c.cervane.v1.ImportCopyResult(\x01\x12O\n" +
-	"\x0fGetBackupStatus\x12\".cervane.v1.GetBackupStatusRequest\x1a\x18.cervane.v1.BackupStatusB\xa4\x01\n" +
+	"\x0fGetBackupStatus\x12\".cervane.v1.GetBackupStatusRequest\x1a\x18.cervane.v1.BackupStatus\x12X\n" +
+	"\x14ClaimBackupDirectory\x12'.cervane.v1.ClaimBackupDirectoryRequest\x1a\x17.cervane.v1.BackupClaimB\xa4\x01\n" +
 	"\x0ecom.cervane.v1B\vBackupProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -1073,58 +1215,63 @@ func file_cervane_v1_backup_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_backup_proto_rawDescData
 }
 
-var file_cervane_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cervane_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cervane_v1_backup_proto_goTypes = []any{
-	(*CheckpointRequest)(nil),       // 0: cervane.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),      // 1: cervane.v1.CheckpointResponse
-	(*ArchiveCheckpoint)(nil),       // 2: cervane.v1.ArchiveCheckpoint
-	(*BackupDeployment)(nil),        // 3: cervane.v1.BackupDeployment
-	(*BackupSegment)(nil),           // 4: cervane.v1.BackupSegment
-	(*BackupOrigin)(nil),            // 5: cervane.v1.BackupOrigin
-	(*BackupArchive)(nil),           // 6: cervane.v1.BackupArchive
-	(*BackupBarrier)(nil),           // 7: cervane.v1.BackupBarrier
-	(*BackupManifest)(nil),          // 8: cervane.v1.BackupManifest
-	(*ImportedCopyPart)(nil),        // 9: cervane.v1.ImportedCopyPart
-	(*ImportCopyResult)(nil),        // 10: cervane.v1.ImportCopyResult
-	(*GetBackupStatusRequest)(nil),  // 11: cervane.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),            // 12: cervane.v1.BackupStatus
-	(*CheckpointRequest_Seal)(nil),  // 13: cervane.v1.CheckpointRequest.Seal
-	(*ImportedCopyPart_Header)(nil), // 14: cervane.v1.ImportedCopyPart.Header
-	(*StoredChainOrigin)(nil),       // 15: cervane.v1.StoredChainOrigin
-	(*StoredArchiveCatalog)(nil),    // 16: cervane.v1.StoredArchiveCatalog
-	(*StoredLogEntry)(nil),          // 17: cervane.v1.StoredLogEntry
-	(*StoredChainLink)(nil),         // 18: cervane.v1.StoredChainLink
+	(*CheckpointRequest)(nil),           // 0: cervane.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),          // 1: cervane.v1.CheckpointResponse
+	(*ArchiveCheckpoint)(nil),           // 2: cervane.v1.ArchiveCheckpoint
+	(*BackupDeployment)(nil),            // 3: cervane.v1.BackupDeployment
+	(*BackupSegment)(nil),               // 4: cervane.v1.BackupSegment
+	(*BackupOrigin)(nil),                // 5: cervane.v1.BackupOrigin
+	(*BackupArchive)(nil),               // 6: cervane.v1.BackupArchive
+	(*BackupBarrier)(nil),               // 7: cervane.v1.BackupBarrier
+	(*BackupManifest)(nil),              // 8: cervane.v1.BackupManifest
+	(*ImportedCopyPart)(nil),            // 9: cervane.v1.ImportedCopyPart
+	(*ImportCopyResult)(nil),            // 10: cervane.v1.ImportCopyResult
+	(*ClaimBackupDirectoryRequest)(nil), // 11: cervane.v1.ClaimBackupDirectoryRequest
+	(*BackupClaim)(nil),                 // 12: cervane.v1.BackupClaim
+	(*GetBackupStatusRequest)(nil),      // 13: cervane.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),                // 14: cervane.v1.BackupStatus
+	(*CheckpointRequest_Seal)(nil),      // 15: cervane.v1.CheckpointRequest.Seal
+	(*ImportedCopyPart_Header)(nil),     // 16: cervane.v1.ImportedCopyPart.Header
+	(*StoredChainOrigin)(nil),           // 17: cervane.v1.StoredChainOrigin
+	(*StoredArchiveCatalog)(nil),        // 18: cervane.v1.StoredArchiveCatalog
+	(*StoredLogEntry)(nil),              // 19: cervane.v1.StoredLogEntry
+	(*StoredChainLink)(nil),             // 20: cervane.v1.StoredChainLink
 }
 var file_cervane_v1_backup_proto_depIdxs = []int32{
-	13, // 0: cervane.v1.CheckpointRequest.seal:type_name -> cervane.v1.CheckpointRequest.Seal
-	15, // 1: cervane.v1.CheckpointRequest.snapshot:type_name -> cervane.v1.StoredChainOrigin
+	15, // 0: cervane.v1.CheckpointRequest.seal:type_name -> cervane.v1.CheckpointRequest.Seal
+	17, // 1: cervane.v1.CheckpointRequest.snapshot:type_name -> cervane.v1.StoredChainOrigin
 	2,  // 2: cervane.v1.CheckpointResponse.checkpoint:type_name -> cervane.v1.ArchiveCheckpoint
-	16, // 3: cervane.v1.ArchiveCheckpoint.catalog:type_name -> cervane.v1.StoredArchiveCatalog
+	18, // 3: cervane.v1.ArchiveCheckpoint.catalog:type_name -> cervane.v1.StoredArchiveCatalog
 	4,  // 4: cervane.v1.ArchiveCheckpoint.segments:type_name -> cervane.v1.BackupSegment
 	3,  // 5: cervane.v1.ArchiveCheckpoint.deployment:type_name -> cervane.v1.BackupDeployment
-	15, // 6: cervane.v1.BackupOrigin.origin:type_name -> cervane.v1.StoredChainOrigin
-	16, // 7: cervane.v1.BackupArchive.catalog:type_name -> cervane.v1.StoredArchiveCatalog
+	17, // 6: cervane.v1.BackupOrigin.origin:type_name -> cervane.v1.StoredChainOrigin
+	18, // 7: cervane.v1.BackupArchive.catalog:type_name -> cervane.v1.StoredArchiveCatalog
 	4,  // 8: cervane.v1.BackupArchive.segments:type_name -> cervane.v1.BackupSegment
 	5,  // 9: cervane.v1.BackupArchive.origins:type_name -> cervane.v1.BackupOrigin
 	3,  // 10: cervane.v1.BackupManifest.deployment:type_name -> cervane.v1.BackupDeployment
 	6,  // 11: cervane.v1.BackupManifest.archives:type_name -> cervane.v1.BackupArchive
 	7,  // 12: cervane.v1.BackupManifest.barriers:type_name -> cervane.v1.BackupBarrier
-	14, // 13: cervane.v1.ImportedCopyPart.header:type_name -> cervane.v1.ImportedCopyPart.Header
-	17, // 14: cervane.v1.ImportedCopyPart.entries:type_name -> cervane.v1.StoredLogEntry
-	18, // 15: cervane.v1.ImportedCopyPart.Header.base:type_name -> cervane.v1.StoredChainLink
-	18, // 16: cervane.v1.ImportedCopyPart.Header.committed:type_name -> cervane.v1.StoredChainLink
-	18, // 17: cervane.v1.ImportedCopyPart.Header.last:type_name -> cervane.v1.StoredChainLink
-	0,  // 18: cervane.v1.BackupService.ReadCheckpoint:input_type -> cervane.v1.CheckpointRequest
-	9,  // 19: cervane.v1.BackupService.ImportCopy:input_type -> cervane.v1.ImportedCopyPart
-	11, // 20: cervane.v1.BackupService.GetBackupStatus:input_type -> cervane.v1.GetBackupStatusRequest
-	1,  // 21: cervane.v1.BackupService.ReadCheckpoint:output_type -> cervane.v1.CheckpointResponse
-	10, // 22: cervane.v1.BackupService.ImportCopy:output_type -> cervane.v1.ImportCopyResult
-	12, // 23: cervane.v1.BackupService.GetBackupStatus:output_type -> cervane.v1.BackupStatus
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 13: cervane.v1.ImportedCopyPart.header:type_name -> cervane.v1.ImportedCopyPart.Header
+	19, // 14: cervane.v1.ImportedCopyPart.entries:type_name -> cervane.v1.StoredLogEntry
+	12, // 15: cervane.v1.ClaimBackupDirectoryRequest.claim:type_name -> cervane.v1.BackupClaim
+	20, // 16: cervane.v1.ImportedCopyPart.Header.base:type_name -> cervane.v1.StoredChainLink
+	20, // 17: cervane.v1.ImportedCopyPart.Header.committed:type_name -> cervane.v1.StoredChainLink
+	20, // 18: cervane.v1.ImportedCopyPart.Header.last:type_name -> cervane.v1.StoredChainLink
+	0,  // 19: cervane.v1.BackupService.ReadCheckpoint:input_type -> cervane.v1.CheckpointRequest
+	9,  // 20: cervane.v1.BackupService.ImportCopy:input_type -> cervane.v1.ImportedCopyPart
+	13, // 21: cervane.v1.BackupService.GetBackupStatus:input_type -> cervane.v1.GetBackupStatusRequest
+	11, // 22: cervane.v1.BackupService.ClaimBackupDirectory:input_type -> cervane.v1.ClaimBackupDirectoryRequest
+	1,  // 23: cervane.v1.BackupService.ReadCheckpoint:output_type -> cervane.v1.CheckpointResponse
+	10, // 24: cervane.v1.BackupService.ImportCopy:output_type -> cervane.v1.ImportCopyResult
+	14, // 25: cervane.v1.BackupService.GetBackupStatus:output_type -> cervane.v1.BackupStatus
+	12, // 26: cervane.v1.BackupService.ClaimBackupDirectory:output_type -> cervane.v1.BackupClaim
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_backup_proto_init() }
@@ -1146,7 +1293,7 @@ func file_cervane_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_backup_proto_rawDesc), len(file_cervane_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,9 +21,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BackupService_ReadCheckpoint_FullMethodName  = "/cervane.v1.BackupService/ReadCheckpoint"
-	BackupService_ImportCopy_FullMethodName      = "/cervane.v1.BackupService/ImportCopy"
-	BackupService_GetBackupStatus_FullMethodName = "/cervane.v1.BackupService/GetBackupStatus"
+	BackupService_ReadCheckpoint_FullMethodName       = "/cervane.v1.BackupService/ReadCheckpoint"
+	BackupService_ImportCopy_FullMethodName           = "/cervane.v1.BackupService/ImportCopy"
+	BackupService_GetBackupStatus_FullMethodName      = "/cervane.v1.BackupService/GetBackupStatus"
+	BackupService_ClaimBackupDirectory_FullMethodName = "/cervane.v1.BackupService/ClaimBackupDirectory"
 )
 
 // BackupServiceClient is the client API for BackupService service.
@@ -38,6 +39,8 @@ type BackupServiceClient interface {
 	ImportCopy(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportedCopyPart, ImportCopyResult], error)
 	// GetBackupStatus describes the continuous backup, which the first archive runs.
 	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*BackupStatus, error)
+	// ClaimBackupDirectory prepares a directory on the archive's host for the continuous backup.
+	ClaimBackupDirectory(ctx context.Context, in *ClaimBackupDirectoryRequest, opts ...grpc.CallOption) (*BackupClaim, error)
 }
 
 type backupServiceClient struct {
@@ -84,6 +87,16 @@ func (c *backupServiceClient) GetBackupStatus(ctx context.Context, in *GetBackup
 	return out, nil
 }
 
+func (c *backupServiceClient) ClaimBackupDirectory(ctx context.Context, in *ClaimBackupDirectoryRequest, opts ...grpc.CallOption) (*BackupClaim, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupClaim)
+	err := c.cc.Invoke(ctx, BackupService_ClaimBackupDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServiceServer is the server API for BackupService service.
 // All implementations must embed UnimplementedBackupServiceServer
 // for forward compatibility.
@@ -96,6 +109,8 @@ type BackupServiceServer interface {
 	ImportCopy(grpc.ClientStreamingServer[ImportedCopyPart, ImportCopyResult]) error
 	// GetBackupStatus describes the continuous backup, which the first archive runs.
 	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*BackupStatus, error)
+	// ClaimBackupDirectory prepares a directory on the archive's host for the continuous backup.
+	ClaimBackupDirectory(context.Context, *ClaimBackupDirectoryRequest) (*BackupClaim, error)
 	mustEmbedUnimplementedBackupServiceServer()
 }
 
@@ -114,6 +129,9 @@ func (UnimplementedBackupServiceServer) ImportCopy(grpc.ClientStreamingServer[Im
 }
 func (UnimplementedBackupServiceServer) GetBackupStatus(context.Context, *GetBackupStatusRequest) (*BackupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBackupStatus not implemented")
+}
+func (UnimplementedBackupServiceServer) ClaimBackupDirectory(context.Context, *ClaimBackupDirectoryRequest) (*BackupClaim, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimBackupDirectory not implemented")
 }
 func (UnimplementedBackupServiceServer) mustEmbedUnimplementedBackupServiceServer() {}
 func (UnimplementedBackupServiceServer) testEmbeddedByValue()                       {}
@@ -168,6 +186,24 @@ func _BackupService_GetBackupStatus_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupService_ClaimBackupDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimBackupDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).ClaimBackupDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_ClaimBackupDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).ClaimBackupDirectory(ctx, req.(*ClaimBackupDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupService_ServiceDesc is the grpc.ServiceDesc for BackupService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -178,6 +214,10 @@ var BackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetBackupStatus",
 			Handler:    _BackupService_GetBackupStatus_Handler,
+		},
+		{
+			MethodName: "ClaimBackupDirectory",
+			Handler:    _BackupService_ClaimBackupDirectory_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

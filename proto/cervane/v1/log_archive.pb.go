@@ -300,7 +300,9 @@ type ArchiveRequest struct {
 	// committed, and is in this request or an earlier one.
 	LeaseToken *ArchiveLeaseToken `protobuf:"bytes,7,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// The leader's last applied entry, also in a probe.
-	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The median of the replicas' wall clocks, without the group's skew and drift. Release 0.5.0 sends 0.
+	MedianTimeNs  int64 `protobuf:"varint,9,opt,name=median_time_ns,json=medianTimeNs,proto3" json:"median_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *ArchiveRequest) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *ArchiveRequest) GetMedianTimeNs() int64 {
+	if x != nil {
+		return x.MedianTimeNs
+	}
+	return 0
+}
+
 type ArchiveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest term of a leader that the archive knows.
@@ -409,7 +418,11 @@ type ArchiveResponse struct {
 	// The archive's process appends nothing more, so no group has to wait for the end of its lease. No other field is set.
 	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// ArchiveCopyPart.Header.was_attached, if the group were lost now.
-	IsAttached    bool `protobuf:"varint,10,opt,name=is_attached,json=isAttached,proto3" json:"is_attached,omitempty"`
+	IsAttached bool `protobuf:"varint,10,opt,name=is_attached,json=isAttached,proto3" json:"is_attached,omitempty"`
+	// With needs_snapshot: no snapshot below this index helps, so a leader that has none takes one.
+	MinSnapshotIndex uint64 `protobuf:"varint,11,opt,name=min_snapshot_index,json=minSnapshotIndex,proto3" json:"min_snapshot_index,omitempty"`
+	// The chain depends on a damaged file until the requested snapshot has arrived.
+	IsDamaged     bool `protobuf:"varint,12,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +523,20 @@ func (x *ArchiveResponse) GetIsStopping() bool {
 func (x *ArchiveResponse) GetIsAttached() bool {
 	if x != nil {
 		return x.IsAttached
+	}
+	return false
+}
+
+func (x *ArchiveResponse) GetMinSnapshotIndex() uint64 {
+	if x != nil {
+		return x.MinSnapshotIndex
+	}
+	return 0
+}
+
+func (x *ArchiveResponse) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
 	}
 	return false
 }
@@ -784,7 +811,7 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"issuedAtNs\"}\n" +
 	"\x11ArchiveChainStart\x12/\n" +
 	"\x04base\x18\x01 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04base\x127\n" +
-	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\x82\x03\n" +
+	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\xa8\x03\n" +
 	"\x0eArchiveRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -795,7 +822,8 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\x11committed_time_ms\x18\x06 \x01(\x03R\x0fcommittedTimeMs\x12>\n" +
 	"\vlease_token\x18\a \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
 	"leaseToken\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x8e\x03\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12$\n" +
+	"\x0emedian_time_ns\x18\t \x01(\x03R\fmedianTimeNs\"\xdb\x03\n" +
 	"\x0fArchiveResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -812,7 +840,10 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"isStopping\x12\x1f\n" +
 	"\vis_attached\x18\n" +
 	" \x01(\bR\n" +
-	"isAttached\"*\n" +
+	"isAttached\x12,\n" +
+	"\x12min_snapshot_index\x18\v \x01(\x04R\x10minSnapshotIndex\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\f \x01(\bR\tisDamaged\"*\n" +
 	"\x14ArchiveSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xb5\x03\n" +
 	"\x0fArchiveCopyPart\x12:\n" +

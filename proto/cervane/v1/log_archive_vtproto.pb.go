@@ -323,6 +323,11 @@ func (m *ArchiveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MedianTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MedianTimeNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
 		i--
@@ -415,6 +420,21 @@ func (m *ArchiveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDamaged {
+		i--
+		if m.IsDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MinSnapshotIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSnapshotIndex))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsAttached {
 		i--
@@ -820,6 +840,9 @@ func (m *ArchiveRequest) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
+	if m.MedianTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MedianTimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -860,6 +883,12 @@ func (m *ArchiveResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsAttached {
+		n += 2
+	}
+	if m.MinSnapshotIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSnapshotIndex))
+	}
+	if m.IsDamaged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1742,6 +1771,25 @@ func (m *ArchiveRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianTimeNs", wireType)
+			}
+			m.MedianTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MedianTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2022,6 +2070,45 @@ func (m *ArchiveResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAttached = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSnapshotIndex", wireType)
+			}
+			m.MinSnapshotIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSnapshotIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -271,8 +271,10 @@ type WitnessReport struct {
 	IsUnservedSuccessor bool `protobuf:"varint,10,opt,name=is_unserved_successor,json=isUnservedSuccessor,proto3" json:"is_unserved_successor,omitempty"`
 	// The wall time since which the node has kept its witness file.
 	RecordingSinceMs int64 `protobuf:"varint,20,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Like committed_time_ms, for the entry's index within the loss epoch of committed_term.
+	CommittedIndex uint64 `protobuf:"varint,21,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -382,13 +384,22 @@ func (x *WitnessReport) GetRecordingSinceMs() int64 {
 	return 0
 }
 
+func (x *WitnessReport) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
 type WitnessedTerm struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	TermId uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	// The latest time in a reply of the term, or 0.
-	LastTimeMs    int64 `protobuf:"varint,3,opt,name=last_time_ms,json=lastTimeMs,proto3" json:"last_time_ms,omitempty"`
+	LastTimeMs int64 `protobuf:"varint,3,opt,name=last_time_ms,json=lastTimeMs,proto3" json:"last_time_ms,omitempty"`
+	// Like last_time_ms, for the index.
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +455,13 @@ func (x *WitnessedTerm) GetLastTimeMs() int64 {
 	return 0
 }
 
+func (x *WitnessedTerm) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type WitnessedTerms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Terms         []*WitnessedTerm       `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
@@ -490,9 +508,11 @@ func (x *WitnessedTerms) GetTerms() []*WitnessedTerm {
 
 // SavedCommit came with a reply. It can outlast an accepted loss, so a log with a later term supersedes it.
 type SavedCommit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	TimeMs int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// 0 if it is unknown.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +557,13 @@ func (x *SavedCommit) GetTerm() uint64 {
 func (x *SavedCommit) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *SavedCommit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -786,10 +813,11 @@ func (*GroupEmpty) Descriptor() ([]byte, []int) {
 type GroupChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// In the answer to a query: the time and the term of an entry that the member has applied, no earlier than the state
+	// In the answer to a query: the time, term and index of an entry that the member has applied, no earlier than the state
 	// that the query has read.
 	AppliedTimeMs int64  `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +869,13 @@ func (x *GroupChunk) GetAppliedTimeMs() int64 {
 func (x *GroupChunk) GetAppliedTerm() uint64 {
 	if x != nil {
 		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *GroupChunk) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1057,9 +1092,10 @@ func (x *GroupReply) GetResponse() []byte {
 type GroupReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*GroupReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	// The time and the term of an entry that the member has applied, no earlier than the entries of the replies.
+	// The time, term and index of an entry that the member has applied, no earlier than the entries of the replies.
 	AppliedTimeMs int64  `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The last applied term that has an ID, and that ID. Both are 0 before state-machine version 6.
 	IdentifiedTerm uint64 `protobuf:"varint,4,opt,name=identified_term,json=identifiedTerm,proto3" json:"identified_term,omitempty"`
 	TermId         uint64 `protobuf:"fixed64,5,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
@@ -1114,6 +1150,13 @@ func (x *GroupReplyBatch) GetAppliedTimeMs() int64 {
 func (x *GroupReplyBatch) GetAppliedTerm() uint64 {
 	if x != nil {
 		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *GroupReplyBatch) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1924,6 +1967,8 @@ type MemberReport struct {
 	HasInitializedClock bool `protobuf:"varint,42,opt,name=has_initialized_clock,json=hasInitializedClock,proto3" json:"has_initialized_clock,omitempty"`
 	// Like committed_time_ms, for a term.
 	CommittedTerm uint64 `protobuf:"varint,43,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	// Like committed_time_ms, for an index within the loss epoch of committed_term.
+	CommittedIndex uint64 `protobuf:"varint,70,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	// The ID of the sender's voting record, or 0 if it keeps none.
 	RecordId uint64 `protobuf:"fixed64,45,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// The sender has checked that record against its peers since it started.
@@ -2135,6 +2180,13 @@ func (x *MemberReport) GetHasInitializedClock() bool {
 func (x *MemberReport) GetCommittedTerm() uint64 {
 	if x != nil {
 		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *MemberReport) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
 	}
 	return 0
 }
@@ -2985,7 +3037,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\x85\x04\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xae\x04\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -2998,17 +3050,21 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\x122\n" +
 	"\x15is_unserved_successor\x18\n" +
 	" \x01(\bR\x13isUnservedSuccessor\x12,\n" +
-	"\x12recording_since_ms\x18\x14 \x01(\x03R\x10recordingSinceMs\"^\n" +
+	"\x12recording_since_ms\x18\x14 \x01(\x03R\x10recordingSinceMs\x12'\n" +
+	"\x0fcommitted_index\x18\x15 \x01(\x04R\x0ecommittedIndex\"}\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
 	"\flast_time_ms\x18\x03 \x01(\x03R\n" +
-	"lastTimeMs\"A\n" +
+	"lastTimeMs\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"A\n" +
 	"\x0eWitnessedTerms\x12/\n" +
-	"\x05terms\x18\x01 \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\":\n" +
+	"\x05terms\x18\x01 \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\"P\n" +
 	"\vSavedCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9a\x03\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9a\x03\n" +
 	"\x14StoredWitnessCommits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
@@ -3037,12 +3093,13 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"start_term\x18\x04 \x01(\x04R\tstartTerm\x12\x19\n" +
 	"\bend_term\x18\x05 \x01(\x04R\aendTerm\"\f\n" +
 	"\n" +
-	"GroupEmpty\"k\n" +
+	"GroupEmpty\"\x90\x01\n" +
 	"\n" +
 	"GroupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12&\n" +
 	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"]\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"]\n" +
 	"\fGroupCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
@@ -3058,11 +3115,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1a.cervane.v1.GroupReplyCodeR\x04code\x12\x1a\n" +
-	"\bresponse\x18\x03 \x01(\fR\bresponse\"\xd0\x01\n" +
+	"\bresponse\x18\x03 \x01(\fR\bresponse\"\xf5\x01\n" +
 	"\x0fGroupReplyBatch\x120\n" +
 	"\areplies\x18\x01 \x03(\v2\x16.cervane.v1.GroupReplyR\areplies\x12&\n" +
 	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12'\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fidentified_term\x18\x04 \x01(\x04R\x0eidentifiedTerm\x12\x17\n" +
 	"\aterm_id\x18\x05 \x01(\x06R\x06termId\"h\n" +
 	"\n" +
@@ -3130,7 +3188,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xf2\f\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9b\r\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3156,7 +3214,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0elogged_time_ms\x18( \x01(\x03H\x00R\floggedTimeMs\x88\x01\x01\x12*\n" +
 	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
 	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClock\x12%\n" +
-	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x12\x1b\n" +
+	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18F \x01(\x04R\x0ecommittedIndex\x12\x1b\n" +
 	"\trecord_id\x18- \x01(\x06R\brecordId\x12*\n" +
 	"\x11is_record_current\x18. \x01(\bR\x0fisRecordCurrent\x12'\n" +
 	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
