@@ -928,11 +928,13 @@ type DueDeposit struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// The debts that are due, and neither held nor reserved by a cycle.
 	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
-	// due less the free funds. For an account with intraday_payments, it also fills the cash reserve.
+	// due and trades, less the free funds. For an account with intraday_payments, it also fills the cash reserve.
 	Deposit int64 `protobuf:"varint,3,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// The part of deposit that automatic moves would now cover, with the participant's spare cash on other ledgers and the
 	// providers' funds. Other members' moves may take those first.
-	Movable       int64 `protobuf:"varint,4,opt,name=movable,proto3" json:"movable,omitempty"`
+	Movable int64 `protobuf:"varint,4,opt,name=movable,proto3" json:"movable,omitempty"`
+	// What the participant has yet to pay on the ledger for matched trades that are due. Those may take a deposit first.
+	Trades        int64 `protobuf:"varint,5,opt,name=trades,proto3" json:"trades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,13 @@ func (x *DueDeposit) GetDeposit() int64 {
 func (x *DueDeposit) GetMovable() int64 {
 	if x != nil {
 		return x.Movable
+	}
+	return 0
+}
+
+func (x *DueDeposit) GetTrades() int64 {
+	if x != nil {
+		return x.Trades
 	}
 	return 0
 }
@@ -1139,13 +1148,14 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12/\n" +
 	"\x13unreachable_ledgers\x18\x04 \x03(\rR\x12unreachableLedgers\x129\n" +
-	"\fdue_deposits\x18\x05 \x03(\v2\x16.cervane.v1.DueDepositR\vdueDeposits\"j\n" +
+	"\fdue_deposits\x18\x05 \x03(\v2\x16.cervane.v1.DueDepositR\vdueDeposits\"\x82\x01\n" +
 	"\n" +
 	"DueDeposit\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x03R\adeposit\x12\x18\n" +
-	"\amovable\x18\x04 \x01(\x03R\amovable\"\x88\x01\n" +
+	"\amovable\x18\x04 \x01(\x03R\amovable\x12\x16\n" +
+	"\x06trades\x18\x05 \x01(\x03R\x06trades\"\x88\x01\n" +
 	"\rFundingOption\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
 	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +

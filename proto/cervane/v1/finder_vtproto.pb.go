@@ -744,6 +744,11 @@ func (m *DueDeposit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trades != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Trades))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Movable != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Movable))
 		i--
@@ -1128,6 +1133,9 @@ func (m *DueDeposit) SizeVT() (n int) {
 	}
 	if m.Movable != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Movable))
+	}
+	if m.Trades != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Trades))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3095,6 +3103,25 @@ func (m *DueDeposit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Movable |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trades", wireType)
+			}
+			m.Trades = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Trades |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

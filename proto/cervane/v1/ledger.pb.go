@@ -164,6 +164,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_CancelTrade
 	//	*LedgerCommand_LeaseJob
 	//	*LedgerCommand_NoteRetirement
+	//	*LedgerCommand_HoldProvider
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
@@ -366,6 +367,15 @@ func (x *LedgerCommand) GetNoteRetirement() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *LedgerCommand) GetHoldProvider() *HoldProviderCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_HoldProvider); ok {
+			return x.HoldProvider
+		}
+	}
+	return nil
 }
 
 func (x *LedgerCommand) GetDecideWithdrawal() *DecideWithdrawalRequest {
@@ -646,6 +656,10 @@ type LedgerCommand_NoteRetirement struct {
 	NoteRetirement uint32 `protobuf:"varint,263,opt,name=note_retirement,json=noteRetirement,proto3,oneof"`
 }
 
+type LedgerCommand_HoldProvider struct {
+	HoldProvider *HoldProviderCommand `protobuf:"bytes,264,opt,name=hold_provider,json=holdProvider,proto3,oneof"`
+}
+
 type LedgerCommand_DecideWithdrawal struct {
 	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,250,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
 }
@@ -773,6 +787,8 @@ func (*LedgerCommand_CancelTrade) isLedgerCommand_Kind() {}
 func (*LedgerCommand_LeaseJob) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_NoteRetirement) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_HoldProvider) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 
@@ -936,7 +952,9 @@ type LedgerResult struct {
 	// Set with duplicate if the command's own request_id was new, and is now stored.
 	StoresId bool `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
 	// Set by post_trade and cancel_trade.
-	Trade         *Trade      `protobuf:"bytes,260,opt,name=trade,proto3" json:"trade,omitempty"`
+	Trade *Trade `protobuf:"bytes,260,opt,name=trade,proto3" json:"trade,omitempty"`
+	// Set by hold_provider, unless no candidate has the amount.
+	Provider      string      `protobuf:"bytes,261,opt,name=provider,proto3" json:"provider,omitempty"`
 	Withdrawal    *Withdrawal `protobuf:"bytes,250,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	Approval      *Approval   `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1055,6 +1073,13 @@ func (x *LedgerResult) GetTrade() *Trade {
 		return x.Trade
 	}
 	return nil
+}
+
+func (x *LedgerResult) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
 }
 
 func (x *LedgerResult) GetWithdrawal() *Withdrawal {
@@ -6590,7 +6615,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xea\x13\n" +
+	"writeCount\"\xb3\x14\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6608,7 +6633,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"post_trade\x18\x84\x02 \x01(\v2\x1c.cervane.v1.PostTradeRequestH\x00R\tpostTrade\x12D\n" +
 	"\fcancel_trade\x18\x85\x02 \x01(\v2\x1e.cervane.v1.CancelTradeRequestH\x00R\vcancelTrade\x124\n" +
 	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12*\n" +
-	"\x0fnote_retirement\x18\x87\x02 \x01(\rH\x00R\x0enoteRetirement\x12S\n" +
+	"\x0fnote_retirement\x18\x87\x02 \x01(\rH\x00R\x0enoteRetirement\x12G\n" +
+	"\rhold_provider\x18\x88\x02 \x01(\v2\x1f.cervane.v1.HoldProviderCommandH\x00R\fholdProvider\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
 	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12>\n" +
@@ -6646,7 +6672,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
 	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\x12!\n" +
 	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x124\n" +
-	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\x86\x05\n" +
+	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\xa3\x05\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -6661,7 +6687,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06resent\x18F \x01(\bR\x06resent\x12,\n" +
 	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\x12\x1b\n" +
 	"\tstores_id\x18H \x01(\bR\bstoresId\x12(\n" +
-	"\x05trade\x18\x84\x02 \x01(\v2\x11.cervane.v1.TradeR\x05trade\x127\n" +
+	"\x05trade\x18\x84\x02 \x01(\v2\x11.cervane.v1.TradeR\x05trade\x12\x1b\n" +
+	"\bprovider\x18\x85\x02 \x01(\tR\bprovider\x127\n" +
 	"\n" +
 	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
 	"withdrawal\x121\n" +
@@ -7216,47 +7243,48 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*PostTradeRequest)(nil),            // 68: cervane.v1.PostTradeRequest
 	(*CancelTradeRequest)(nil),          // 69: cervane.v1.CancelTradeRequest
 	(*JobLease)(nil),                    // 70: cervane.v1.JobLease
-	(*DecideWithdrawalRequest)(nil),     // 71: cervane.v1.DecideWithdrawalRequest
-	(*DecideApprovalRequest)(nil),       // 72: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 73: cervane.v1.SetApprovalThresholdRequest
-	(*BindVaultRequest)(nil),            // 74: cervane.v1.BindVaultRequest
-	(*AttestCommand)(nil),               // 75: cervane.v1.AttestCommand
-	(*UpdateSettingsCommand)(nil),       // 76: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 77: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 78: cervane.v1.DayCommand
-	(*Error)(nil),                       // 79: cervane.v1.Error
-	(*Actor)(nil),                       // 80: cervane.v1.Actor
-	(*Obligation)(nil),                  // 81: cervane.v1.Obligation
-	(*Account)(nil),                     // 82: cervane.v1.Account
-	(*LegStatus)(nil),                   // 83: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 84: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 85: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 86: cervane.v1.DayResult
-	(*Trade)(nil),                       // 87: cervane.v1.Trade
-	(*Withdrawal)(nil),                  // 88: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 89: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 90: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 91: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 92: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 93: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 94: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 95: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 96: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 97: cervane.v1.ClosePreviewQuery
-	(*TradesQuery)(nil),                 // 98: cervane.v1.TradesQuery
-	(*LiquidityQuery)(nil),              // 99: cervane.v1.LiquidityQuery
-	(ObligationEligibility)(0),          // 100: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 101: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 102: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 103: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 104: cervane.v1.Position
-	(*Backing)(nil),                     // 105: cervane.v1.Backing
-	(*Payout)(nil),                      // 106: cervane.v1.Payout
-	(*DerivedRefusal)(nil),              // 107: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 108: cervane.v1.ClosePreview
-	(*PreviewRemainder)(nil),            // 109: cervane.v1.PreviewRemainder
-	(*LiquidityResult)(nil),             // 110: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 111: cervane.v1.CycleStatus
+	(*HoldProviderCommand)(nil),         // 71: cervane.v1.HoldProviderCommand
+	(*DecideWithdrawalRequest)(nil),     // 72: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 73: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 74: cervane.v1.SetApprovalThresholdRequest
+	(*BindVaultRequest)(nil),            // 75: cervane.v1.BindVaultRequest
+	(*AttestCommand)(nil),               // 76: cervane.v1.AttestCommand
+	(*UpdateSettingsCommand)(nil),       // 77: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 78: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 79: cervane.v1.DayCommand
+	(*Error)(nil),                       // 80: cervane.v1.Error
+	(*Actor)(nil),                       // 81: cervane.v1.Actor
+	(*Obligation)(nil),                  // 82: cervane.v1.Obligation
+	(*Account)(nil),                     // 83: cervane.v1.Account
+	(*LegStatus)(nil),                   // 84: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 85: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 86: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 87: cervane.v1.DayResult
+	(*Trade)(nil),                       // 88: cervane.v1.Trade
+	(*Withdrawal)(nil),                  // 89: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 90: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 91: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 92: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 93: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 94: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 95: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 96: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 97: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 98: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 99: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 100: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 101: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 102: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 103: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 104: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 105: cervane.v1.Position
+	(*Backing)(nil),                     // 106: cervane.v1.Backing
+	(*Payout)(nil),                      // 107: cervane.v1.Payout
+	(*DerivedRefusal)(nil),              // 108: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 109: cervane.v1.ClosePreview
+	(*PreviewRemainder)(nil),            // 110: cervane.v1.PreviewRemainder
+	(*LiquidityResult)(nil),             // 111: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 112: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -7275,138 +7303,139 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	68,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
 	69,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
 	70,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
-	71,  // 16: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
-	72,  // 17: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
-	73,  // 18: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	74,  // 19: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
-	75,  // 20: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
-	76,  // 21: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	77,  // 22: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
-	12,  // 23: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 24: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	78,  // 25: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	27,  // 26: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	26,  // 27: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	21,  // 28: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	30,  // 29: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	31,  // 30: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	32,  // 31: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	33,  // 32: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	29,  // 33: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	25,  // 34: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 35: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	79,  // 36: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 37: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	80,  // 38: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 39: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	79,  // 40: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	81,  // 41: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	82,  // 42: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	83,  // 43: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	84,  // 44: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	85,  // 45: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	86,  // 46: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	87,  // 47: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
-	88,  // 48: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	89,  // 49: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	79,  // 50: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	82,  // 51: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	90,  // 52: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	84,  // 53: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	91,  // 54: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 55: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	20,  // 56: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	19,  // 57: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
-	66,  // 58: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
-	92,  // 59: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	93,  // 60: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	24,  // 61: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	23,  // 62: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	22,  // 63: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	34,  // 64: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	84,  // 65: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	42,  // 66: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	48,  // 67: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	49,  // 68: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	52,  // 69: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	53,  // 70: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	55,  // 71: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	45,  // 72: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	56,  // 73: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	57,  // 74: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	58,  // 75: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	59,  // 76: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	60,  // 77: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	43,  // 78: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	44,  // 79: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	94,  // 80: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	94,  // 81: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	94,  // 82: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
-	95,  // 83: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	51,  // 84: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	96,  // 85: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	41,  // 86: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 87: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 88: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	36,  // 89: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	40,  // 90: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	54,  // 91: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	46,  // 92: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	97,  // 93: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	98,  // 94: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	99,  // 95: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	37,  // 96: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	39,  // 97: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	34,  // 98: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 99: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 100: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	85,  // 101: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	100, // 102: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	50,  // 103: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	79,  // 104: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	62,  // 105: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	82,  // 106: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	81,  // 107: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	63,  // 108: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	32,  // 109: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	101, // 110: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	102, // 111: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	47,  // 112: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	103, // 113: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	104, // 114: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	104, // 115: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 116: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	88,  // 117: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	89,  // 118: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	105, // 119: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
-	106, // 120: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
-	90,  // 121: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 122: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	86,  // 123: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	107, // 124: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	27,  // 125: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	26,  // 126: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	38,  // 127: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	23,  // 128: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	92,  // 129: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	108, // 130: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	109, // 131: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
-	87,  // 132: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	110, // 133: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	67,  // 134: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 135: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	64,  // 136: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	84,  // 137: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	111, // 138: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	92,  // 139: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	65,  // 140: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	93,  // 141: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	83,  // 142: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	71,  // 16: cervane.v1.LedgerCommand.hold_provider:type_name -> cervane.v1.HoldProviderCommand
+	72,  // 17: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	73,  // 18: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	74,  // 19: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	75,  // 20: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
+	76,  // 21: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
+	77,  // 22: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	78,  // 23: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	12,  // 24: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 25: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	79,  // 26: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	27,  // 27: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	26,  // 28: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	21,  // 29: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	30,  // 30: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	31,  // 31: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	32,  // 32: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	33,  // 33: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	29,  // 34: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	25,  // 35: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 36: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	80,  // 37: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 38: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	81,  // 39: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 40: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	80,  // 41: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	82,  // 42: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	83,  // 43: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	84,  // 44: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	85,  // 45: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	86,  // 46: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	87,  // 47: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	88,  // 48: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
+	89,  // 49: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	90,  // 50: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	80,  // 51: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	83,  // 52: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	91,  // 53: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	85,  // 54: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	92,  // 55: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 56: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	20,  // 57: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	19,  // 58: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
+	66,  // 59: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
+	93,  // 60: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	94,  // 61: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	24,  // 62: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	23,  // 63: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	22,  // 64: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	34,  // 65: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	85,  // 66: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	42,  // 67: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	48,  // 68: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	49,  // 69: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	52,  // 70: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	53,  // 71: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	55,  // 72: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	45,  // 73: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	56,  // 74: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	57,  // 75: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	58,  // 76: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	59,  // 77: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	60,  // 78: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	43,  // 79: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	44,  // 80: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	95,  // 81: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	95,  // 82: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	95,  // 83: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	96,  // 84: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	51,  // 85: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	97,  // 86: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	41,  // 87: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 88: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 89: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	36,  // 90: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	40,  // 91: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	54,  // 92: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	46,  // 93: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	98,  // 94: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	99,  // 95: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	100, // 96: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	37,  // 97: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	39,  // 98: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	34,  // 99: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 100: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 101: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	86,  // 102: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	101, // 103: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	50,  // 104: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	80,  // 105: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	62,  // 106: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	83,  // 107: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	82,  // 108: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	63,  // 109: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	32,  // 110: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	102, // 111: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	103, // 112: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	47,  // 113: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	104, // 114: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	105, // 115: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	105, // 116: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 117: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	89,  // 118: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	90,  // 119: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	106, // 120: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	107, // 121: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	91,  // 122: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 123: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	87,  // 124: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	108, // 125: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	27,  // 126: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	26,  // 127: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	38,  // 128: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	23,  // 129: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	93,  // 130: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	109, // 131: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	110, // 132: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	88,  // 133: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	111, // 134: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	67,  // 135: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 136: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	64,  // 137: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	85,  // 138: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	112, // 139: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	93,  // 140: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	65,  // 141: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	94,  // 142: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	84,  // 143: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	144, // [144:144] is the sub-list for method output_type
+	144, // [144:144] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -7442,6 +7471,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_CancelTrade)(nil),
 		(*LedgerCommand_LeaseJob)(nil),
 		(*LedgerCommand_NoteRetirement)(nil),
+		(*LedgerCommand_HoldProvider)(nil),
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),

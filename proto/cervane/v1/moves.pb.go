@@ -210,13 +210,16 @@ func (x *GetLiquidityResponse) GetUnreachableLedgers() []uint32 {
 type LedgerLiquidity struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// The sum of the providers' available amounts, and the largest of them, which limits one MoveFunds to this ledger.
-	Available        int64 `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
+	// The sum of the providers' available amounts. For a participant, each other provider's amount is rounded down to
+	// three binary digits, and then to two decimal ones.
+	Available int64 `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
+	// The largest of those amounts that the caller can move to this ledger, from one of largest_from_ledgers.
 	LargestAvailable int64 `protobuf:"varint,3,opt,name=largest_available,json=largestAvailable,proto3" json:"largest_available,omitempty"`
 	// A participant sees only itself.
-	Providers     []*Provider `protobuf:"bytes,4,rep,name=providers,proto3" json:"providers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Providers          []*Provider `protobuf:"bytes,4,rep,name=providers,proto3" json:"providers,omitempty"`
+	LargestFromLedgers []uint32    `protobuf:"varint,5,rep,packed,name=largest_from_ledgers,json=largestFromLedgers,proto3" json:"largest_from_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerLiquidity) Reset() {
@@ -277,6 +280,13 @@ func (x *LedgerLiquidity) GetProviders() []*Provider {
 	return nil
 }
 
+func (x *LedgerLiquidity) GetLargestFromLedgers() []uint32 {
+	if x != nil {
+		return x.LargestFromLedgers
+	}
+	return nil
+}
+
 // Provider is an account with a provider_limit.
 type Provider struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +296,7 @@ type Provider struct {
 	Provided int64 `protobuf:"varint,3,opt,name=provided,proto3" json:"provided,omitempty"`
 	// What its moves in flight pay.
 	Pending int64 `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
-	// The smaller of its funds and limit - provided - pending.
+	// The smaller of its funds and limit - provided - pending, less what is held for requested moves that are starting.
 	Available     int64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -575,7 +585,8 @@ func (x *LiquidityResult) GetIsRetired() bool {
 	return false
 }
 
-// CashPosition has an account's funds, as in LiquidityResult, and the free parts of its eligible debts.
+// CashPosition is a result of moves.Account.BuildPosition. A positive funds - payable is the cash that an automatic move
+// may take, and a negative one is what the account lacks.
 type CashPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -650,7 +661,9 @@ type JobLease struct {
 	Job    string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Set by the ledger.
-	UntilMs       int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	UntilMs int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// Ends the lease if holder has it.
+	Releases      bool `protobuf:"varint,4,opt,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +719,144 @@ func (x *JobLease) GetUntilMs() int64 {
 	return 0
 }
 
+func (x *JobLease) GetReleases() bool {
+	if x != nil {
+		return x.Releases
+	}
+	return false
+}
+
+// HoldProviderCommand selects the provider of a requested move on the ledger where that pays, and holds amount for it
+// until its leg arrives, for at most a job lease's length. Concurrent moves therefore select other providers.
+type HoldProviderCommand struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	Amount       int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// In order of preference.
+	Candidates    []string `protobuf:"bytes,3,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldProviderCommand) Reset() {
+	*x = HoldProviderCommand{}
+	mi := &file_cervane_v1_moves_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldProviderCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldProviderCommand) ProtoMessage() {}
+
+func (x *HoldProviderCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_moves_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldProviderCommand.ProtoReflect.Descriptor instead.
+func (*HoldProviderCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_moves_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HoldProviderCommand) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *HoldProviderCommand) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *HoldProviderCommand) GetCandidates() []string {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+type ProviderHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderHold) Reset() {
+	*x = ProviderHold{}
+	mi := &file_cervane_v1_moves_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderHold) ProtoMessage() {}
+
+func (x *ProviderHold) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_moves_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderHold.ProtoReflect.Descriptor instead.
+func (*ProviderHold) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_moves_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProviderHold) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *ProviderHold) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *ProviderHold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ProviderHold) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // CashLegState is the part of a ledger's snapshot for moves and trades.
 type CashLegState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -715,14 +866,15 @@ type CashLegState struct {
 	LastTradeSequence uint64      `protobuf:"varint,3,opt,name=last_trade_sequence,json=lastTradeSequence,proto3" json:"last_trade_sequence,omitempty"`
 	Trades            []*Trade    `protobuf:"bytes,4,rep,name=trades,proto3" json:"trades,omitempty"`
 	// Those of LedgerCommand.note_retirement, in ascending order.
-	RetiredLedgers []uint32 `protobuf:"varint,5,rep,packed,name=retired_ledgers,json=retiredLedgers,proto3" json:"retired_ledgers,omitempty"`
+	RetiredLedgers []uint32        `protobuf:"varint,5,rep,packed,name=retired_ledgers,json=retiredLedgers,proto3" json:"retired_ledgers,omitempty"`
+	ProviderHolds  []*ProviderHold `protobuf:"bytes,6,rep,name=provider_holds,json=providerHolds,proto3" json:"provider_holds,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CashLegState) Reset() {
 	*x = CashLegState{}
-	mi := &file_cervane_v1_moves_proto_msgTypes[9]
+	mi := &file_cervane_v1_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +886,7 @@ func (x *CashLegState) String() string {
 func (*CashLegState) ProtoMessage() {}
 
 func (x *CashLegState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_moves_proto_msgTypes[9]
+	mi := &file_cervane_v1_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +899,7 @@ func (x *CashLegState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CashLegState.ProtoReflect.Descriptor instead.
 func (*CashLegState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_moves_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CashLegState) GetProviders() []*Provider {
@@ -785,6 +937,13 @@ func (x *CashLegState) GetRetiredLedgers() []uint32 {
 	return nil
 }
 
+func (x *CashLegState) GetProviderHolds() []*ProviderHold {
+	if x != nil {
+		return x.ProviderHolds
+	}
+	return nil
+}
+
 var File_cervane_v1_moves_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_moves_proto_rawDesc = "" +
@@ -804,12 +963,13 @@ const file_cervane_v1_moves_proto_rawDesc = "" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\"~\n" +
 	"\x14GetLiquidityResponse\x125\n" +
 	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerLiquidityR\aledgers\x12/\n" +
-	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\"\xa8\x01\n" +
+	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\"\xda\x01\n" +
 	"\x0fLedgerLiquidity\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x03R\tavailable\x12+\n" +
 	"\x11largest_available\x18\x03 \x01(\x03R\x10largestAvailable\x122\n" +
-	"\tproviders\x18\x04 \x03(\v2\x14.cervane.v1.ProviderR\tproviders\"\x96\x01\n" +
+	"\tproviders\x18\x04 \x03(\v2\x14.cervane.v1.ProviderR\tproviders\x120\n" +
+	"\x14largest_from_ledgers\x18\x05 \x03(\rR\x12largestFromLedgers\"\x96\x01\n" +
 	"\bProvider\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n" +
@@ -845,17 +1005,30 @@ const file_cervane_v1_moves_proto_rawDesc = "" +
 	"\apayable\x18\x03 \x01(\x03R\apayable\x12\x1e\n" +
 	"\n" +
 	"receivable\x18\x04 \x01(\x03R\n" +
-	"receivable\"O\n" +
+	"receivable\"k\n" +
 	"\bJobLease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xf4\x01\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1a\n" +
+	"\breleases\x18\x04 \x01(\bR\breleases\"r\n" +
+	"\x13HoldProviderCommand\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1e\n" +
+	"\n" +
+	"candidates\x18\x03 \x03(\tR\n" +
+	"candidates\"\x82\x01\n" +
+	"\fProviderHold\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\xb5\x02\n" +
 	"\fCashLegState\x122\n" +
 	"\tproviders\x18\x01 \x03(\v2\x14.cervane.v1.ProviderR\tproviders\x12,\n" +
 	"\x06leases\x18\x02 \x03(\v2\x14.cervane.v1.JobLeaseR\x06leases\x12.\n" +
 	"\x13last_trade_sequence\x18\x03 \x01(\x04R\x11lastTradeSequence\x12)\n" +
 	"\x06trades\x18\x04 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12'\n" +
-	"\x0fretired_ledgers\x18\x05 \x03(\rR\x0eretiredLedgersB\x9c\x01\n" +
+	"\x0fretired_ledgers\x18\x05 \x03(\rR\x0eretiredLedgers\x12?\n" +
+	"\x0eprovider_holds\x18\x06 \x03(\v2\x18.cervane.v1.ProviderHoldR\rproviderHoldsB\x9c\x01\n" +
 	"\x0ecom.cervane.v1B\n" +
 	"MovesProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
@@ -873,7 +1046,7 @@ func file_cervane_v1_moves_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_moves_proto_rawDescData
 }
 
-var file_cervane_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cervane_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cervane_v1_moves_proto_goTypes = []any{
 	(*MoveFundsRequest)(nil),     // 0: cervane.v1.MoveFundsRequest
 	(*GetLiquidityRequest)(nil),  // 1: cervane.v1.GetLiquidityRequest
@@ -884,8 +1057,10 @@ var file_cervane_v1_moves_proto_goTypes = []any{
 	(*LiquidityResult)(nil),      // 6: cervane.v1.LiquidityResult
 	(*CashPosition)(nil),         // 7: cervane.v1.CashPosition
 	(*JobLease)(nil),             // 8: cervane.v1.JobLease
-	(*CashLegState)(nil),         // 9: cervane.v1.CashLegState
-	(*Trade)(nil),                // 10: cervane.v1.Trade
+	(*HoldProviderCommand)(nil),  // 9: cervane.v1.HoldProviderCommand
+	(*ProviderHold)(nil),         // 10: cervane.v1.ProviderHold
+	(*CashLegState)(nil),         // 11: cervane.v1.CashLegState
+	(*Trade)(nil),                // 12: cervane.v1.Trade
 }
 var file_cervane_v1_moves_proto_depIdxs = []int32{
 	3,  // 0: cervane.v1.GetLiquidityResponse.ledgers:type_name -> cervane.v1.LedgerLiquidity
@@ -894,12 +1069,13 @@ var file_cervane_v1_moves_proto_depIdxs = []int32{
 	7,  // 3: cervane.v1.LiquidityResult.positions:type_name -> cervane.v1.CashPosition
 	4,  // 4: cervane.v1.CashLegState.providers:type_name -> cervane.v1.Provider
 	8,  // 5: cervane.v1.CashLegState.leases:type_name -> cervane.v1.JobLease
-	10, // 6: cervane.v1.CashLegState.trades:type_name -> cervane.v1.Trade
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 6: cervane.v1.CashLegState.trades:type_name -> cervane.v1.Trade
+	10, // 7: cervane.v1.CashLegState.provider_holds:type_name -> cervane.v1.ProviderHold
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_moves_proto_init() }
@@ -914,7 +1090,7 @@ func file_cervane_v1_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_moves_proto_rawDesc), len(file_cervane_v1_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -500,8 +500,10 @@ type PreviewAccount struct {
 	MovesAutomatically bool  `protobuf:"varint,5,opt,name=moves_automatically,json=movesAutomatically,proto3" json:"moves_automatically,omitempty"`
 	// Set for a provider: limit - provided - pending.
 	UnusedProviderLimit *int64 `protobuf:"varint,6,opt,name=unused_provider_limit,json=unusedProviderLimit,proto3,oneof" json:"unused_provider_limit,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The due debts of an account without a mandate, which its member pays. An automatic move leaves their cash too.
+	SelfPaidAmount int64 `protobuf:"varint,7,opt,name=self_paid_amount,json=selfPaidAmount,proto3" json:"self_paid_amount,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PreviewAccount) Reset() {
@@ -576,6 +578,13 @@ func (x *PreviewAccount) GetUnusedProviderLimit() int64 {
 	return 0
 }
 
+func (x *PreviewAccount) GetSelfPaidAmount() int64 {
+	if x != nil {
+		return x.SelfPaidAmount
+	}
+	return 0
+}
+
 var File_cervane_v1_preview_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_preview_proto_rawDesc = "" +
@@ -621,7 +630,7 @@ const file_cervane_v1_preview_proto_rawDesc = "" +
 	"\baccounts\x18\x01 \x03(\v2\x1a.cervane.v1.PreviewAccountR\baccounts\x12\x18\n" +
 	"\adebtors\x18\x02 \x03(\x05R\adebtors\x12\x1c\n" +
 	"\tcreditors\x18\x03 \x03(\x05R\tcreditors\x12\x18\n" +
-	"\aamounts\x18\x04 \x03(\x03R\aamounts\"\xb1\x02\n" +
+	"\aamounts\x18\x04 \x03(\x03R\aamounts\"\xdb\x02\n" +
 	"\x0ePreviewAccount\x123\n" +
 	"\tshortfall\x18\x01 \x01(\v2\x15.cervane.v1.ShortfallR\tshortfall\x12\x1d\n" +
 	"\n" +
@@ -629,7 +638,8 @@ const file_cervane_v1_preview_proto_rawDesc = "" +
 	"\fcash_reserve\x18\x03 \x01(\x03R\vcashReserve\x12$\n" +
 	"\x0emax_leg_amount\x18\x04 \x01(\x03R\fmaxLegAmount\x12/\n" +
 	"\x13moves_automatically\x18\x05 \x01(\bR\x12movesAutomatically\x127\n" +
-	"\x15unused_provider_limit\x18\x06 \x01(\x03H\x00R\x13unusedProviderLimit\x88\x01\x01B\x18\n" +
+	"\x15unused_provider_limit\x18\x06 \x01(\x03H\x00R\x13unusedProviderLimit\x88\x01\x01\x12(\n" +
+	"\x10self_paid_amount\x18\a \x01(\x03R\x0eselfPaidAmountB\x18\n" +
 	"\x16_unused_provider_limitB\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fPreviewProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +

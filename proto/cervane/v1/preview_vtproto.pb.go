@@ -503,6 +503,11 @@ func (m *PreviewAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SelfPaidAmount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SelfPaidAmount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.UnusedProviderLimit != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnusedProviderLimit))
 		i--
@@ -746,6 +751,9 @@ func (m *PreviewAccount) SizeVT() (n int) {
 	}
 	if m.UnusedProviderLimit != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnusedProviderLimit))
+	}
+	if m.SelfPaidAmount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SelfPaidAmount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2099,6 +2107,25 @@ func (m *PreviewAccount) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnusedProviderLimit = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelfPaidAmount", wireType)
+			}
+			m.SelfPaidAmount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SelfPaidAmount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2328,7 +2328,10 @@ type Cycle struct {
 	LegTimeoutsMs []int64 `protobuf:"varint,130,rep,packed,name=leg_timeouts_ms,json=legTimeoutsMs,proto3" json:"leg_timeouts_ms,omitempty"`
 	// True if the final status was derived from the ledgers instead of read from the shard's log. It is as final as any
 	// other. Only the shard decides a refusal's reason and cycle IDs, so a derived refusal has neither.
-	IsDerived     bool `protobuf:"varint,131,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`
+	IsDerived bool `protobuf:"varint,131,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`
+	// Set only by MoveFunds, for a repeated request. See WriteResult.duplicate and WriteResult.resent.
+	Duplicate     *bool `protobuf:"varint,260,opt,name=duplicate,proto3,oneof" json:"duplicate,omitempty"`
+	Resent        *bool `protobuf:"varint,261,opt,name=resent,proto3,oneof" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2506,6 +2509,20 @@ func (x *Cycle) GetLegTimeoutsMs() []int64 {
 func (x *Cycle) GetIsDerived() bool {
 	if x != nil {
 		return x.IsDerived
+	}
+	return false
+}
+
+func (x *Cycle) GetDuplicate() bool {
+	if x != nil && x.Duplicate != nil {
+		return *x.Duplicate
+	}
+	return false
+}
+
+func (x *Cycle) GetResent() bool {
+	if x != nil && x.Resent != nil {
+		return *x.Resent
 	}
 	return false
 }
@@ -2742,7 +2759,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x85\a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xe0\a\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -2767,8 +2784,13 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x0eanswered_at_ms\x18\x1b \x01(\x03R\fansweredAtMs\x12'\n" +
 	"\x0fleg_timeouts_ms\x18\x82\x01 \x03(\x03R\rlegTimeoutsMs\x12\x1e\n" +
 	"\n" +
-	"is_derived\x18\x83\x01 \x01(\bR\tisDerivedB\x15\n" +
-	"\x13_blocking_leg_index\"g\n" +
+	"is_derived\x18\x83\x01 \x01(\bR\tisDerived\x12\"\n" +
+	"\tduplicate\x18\x84\x02 \x01(\bH\x01R\tduplicate\x88\x01\x01\x12\x1c\n" +
+	"\x06resent\x18\x85\x02 \x01(\bH\x02R\x06resent\x88\x01\x01B\x15\n" +
+	"\x13_blocking_leg_indexB\f\n" +
+	"\n" +
+	"_duplicateB\t\n" +
+	"\a_resent\"g\n" +
 	"\x05Actor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +

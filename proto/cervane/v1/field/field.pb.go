@@ -307,6 +307,8 @@ const (
 	CycleAnsweredAtMS       = 27
 	CycleLegTimeoutsMS      = 130
 	CycleIsDerived          = 131
+	CycleDuplicate          = 260
+	CycleResent             = 261
 )
 
 // The fields of LogEntry.
