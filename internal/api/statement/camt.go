@@ -111,7 +111,8 @@ func (p *camtPart) writeEntry(entry *pb.StatementEntry) {
 		"<Ntry>%s<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>%s</DtTm></BookgDt><ValDt><Dt>%s</Dt></ValDt>"+
 			"<AcctSvcrRef>%s</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
 		amount, formatTime(entry.TimeMs), p.Date, p.formatEntryReference(entry), formatKind(entry.Kind))
-	if id := cmp.Or(entry.ObligationId, entry.RequestId); utf8.RuneCountInString(id) <= maxReferenceLength {
+	if id := cmp.Or(entry.ObligationId, entry.TradeId, entry.RequestId); id != "" &&
+		utf8.RuneCountInString(id) <= maxReferenceLength {
 		fmt.Fprintf(p.output, "<Refs><EndToEndId>%s</EndToEndId></Refs>", escapeText(id))
 	}
 	role := "Dbtr"
@@ -120,7 +121,7 @@ func (p *camtPart) writeEntry(entry *pb.StatementEntry) {
 	}
 	fmt.Fprintf(p.output, "%s<RltdPties><%s><Pty><Nm>%s</Nm></Pty></%[2]s></RltdPties>",
 		amount, role, escapeText(entry.Counterparty))
-	if entry.ObligationId != "" {
+	if entry.ObligationId != "" || entry.Reference != "" {
 		p.writeRemittance(entry.ObligationId, entry.CounterpartyId, entry.Reference)
 	}
 	source := "cycle_id=" + entry.CycleId

@@ -64,3 +64,19 @@ func TestCamtReferenceNamesOneEntry(t *testing.T) {
 		t.Errorf("reference=%q at another position and date, expected %q", moved[2], first[1])
 	}
 }
+
+func TestCamtEntryOfMoveOrTradeHasItsReference(t *testing.T) {
+	t.Parallel()
+	for expected, entry := range map[string]*pb.StatementEntry{
+		"<TxDtls><Amt .*<RmtInf><Ustrd>move</Ustrd></RmtInf>": {CycleId: "c", Reference: "move"},
+		"<EndToEndId>fx-1</EndToEndId>.*<RmtInf><Ustrd>trade fx-1</Ustrd></RmtInf>": {
+			CycleId: "c", Reference: "trade fx-1", TradeId: "fx-1",
+		},
+		"<EndToEndId>deposit</EndToEndId>.*</RltdPties></TxDtls>": {RequestId: "deposit"},
+	} {
+		text, _ := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{Currency: "USD", Entries: []*pb.StatementEntry{entry}})
+		if !regexp.MustCompile(expected).Match(text) {
+			t.Errorf("entry={%v} gives %s, expected a match of %q", entry, text, expected)
+		}
+	}
+}
