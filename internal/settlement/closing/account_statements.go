@@ -33,14 +33,24 @@ type accountStatements struct {
 type accountBalance struct {
 	// closing starts as the balance that was read, with the escrowed funds. change is the sum of the day's movements.
 	closing, change int64
+	// These are true if the account's controls may have kept the close from paying its debts, or its claims.
+	excludesDebts, excludesClaims bool
 }
 
 // addAccounts takes the next accounts in the order of their numbers.
 func (s *accountStatements) addAccounts(accounts []*pb.Account) {
 	for _, account := range accounts {
 		s.numbers, s.names = append(s.numbers, uint32(len(s.names))), append(s.names, strings.Clone(account.Participant))
-		s.balances = append(s.balances, accountBalance{closing: account.Balance + account.Escrowed})
+		s.balances = append(s.balances, accountBalance{
+			closing:       account.Balance + account.Escrowed,
+			excludesDebts: account.Suspended || account.SelfLocking, excludesClaims: account.Suspended,
+		})
 	}
+}
+
+// excludeAccount follows a change of an account's controls after the cut-off, when they may have been any.
+func (s *accountStatements) excludeAccount(number uint32) {
+	s.balances[number].excludesDebts, s.balances[number].excludesClaims = true, true
 }
 
 // rankAccounts follows the last addAccounts.
@@ -66,12 +76,17 @@ func (s *accountStatements) addMovement(paid *movement) {
 	}
 }
 
-func (s *accountStatements) addUnpaid(debt *debtUpdate) {
+// addUnpaid sets flagExcluded of debt only if hasPaidDue.
+func (s *accountStatements) addUnpaid(debt *debtUpdate, hasPaidDue bool) {
 	if s.ranksByName == nil {
 		s.ranksByName = make(map[string]uint32, len(s.names))
 		for number, name := range s.names {
 			s.ranksByName[name] = s.ranks[number]
 		}
+	}
+	debtor, creditor := s.numbers[s.ranksByName[debt.debtor]], s.numbers[s.ranksByName[debt.creditor]]
+	if hasPaidDue && (debt.flags&(flagHeld|flagChanged) != 0 || s.balances[debtor].excludesDebts || s.balances[creditor].excludesClaims) {
+		debt.flags |= flagExcluded
 	}
 	s.record = debt.appendRecord(s.record[:0])
 	for _, name := range [...]string{debt.debtor, debt.creditor} {
@@ -186,6 +201,7 @@ func (r *statementRenderer) addUnpaid(record []byte) {
 	r.unpaid = pb.UnpaidDebt{
 		Debtor: debt.debtor, ObligationId: debt.id, Creditor: debt.creditor, Amount: debt.unsettledAmount,
 		Reference: debt.reference, CounterpartyId: debt.counterpartyID, IsHeld: debt.flags&flagHeld != 0,
+		IsExcluded: debt.flags&flagExcluded != 0,
 	}
 	r.writer.AddUnpaid(&r.unpaid)
 }

@@ -302,7 +302,8 @@ func (c *Closer) beginOnLedgers(
 }
 
 // cutOffReachableLedgers completes the latest cut-off as far as a partial calendar allows. A ledger that has it keeps
-// all later funds from the cycles of that day, so the shards must not wait for the ledger that has failed.
+// all later funds from the cycles of that day, so the shards must not wait for the ledger that has failed. Only
+// cutOffDay starts a ledger's payments.
 func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar) *pb.Error {
 	var latest *pb.LedgerDay
 	for _, state := range calendar.States {
@@ -314,7 +315,7 @@ func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar)
 	}
 	err := forEachGroup(c.environment, len(calendar.States), len(calendar.States), func(ledger uint32) *pb.Error {
 		own := calendar.States[ledger-1].FindDay(latest.GetDate())
-		if own.GetPhase() != pb.DayBegun || own.IsReapplied {
+		if own.GetPhase() != pb.DayBegun || own.IsReapplied || own.PayDue && !own.PaysAtCutOff {
 			return nil
 		}
 		return c.advanceToPhase(ctx, calendar, ledger, buildAdvance(latest, pb.DayCutOff))

@@ -74,6 +74,7 @@ func getReferences(source *journal.Obligation) debtReferences {
 // joinedDebt is the sum of one obligation's updates.
 type joinedDebt struct {
 	laterPaidAmount, unsettledAmount int64
+	changedFlag                      byte
 	// attributes is the last record with flagAttributes, and references the last with any. Either may be empty.
 	attributes, references []byte
 }
@@ -81,6 +82,7 @@ type joinedDebt struct {
 func (d *joinedDebt) applyUpdate(record []byte) {
 	update := decodeDebtUpdate(record)
 	d.laterPaidAmount += update.laterPaidAmount
+	d.changedFlag |= update.flags & flagChanged
 	if update.flags&flagAmount != 0 {
 		d.unsettledAmount = update.unsettledAmount
 	}
@@ -105,7 +107,7 @@ func (j *debtJoin) visitDebts(checkLease func() error, addMovement func(*movemen
 	finishDebt := func() {
 		if amount := debt.unsettledAmount + debt.laterPaidAmount; amount > 0 && len(debt.attributes) > 0 {
 			unsettled = decodeDebtUpdate(debt.attributes)
-			unsettled.unsettledAmount = amount
+			unsettled.unsettledAmount, unsettled.flags = amount, unsettled.flags|debt.changedFlag
 			addUnsettled(&unsettled)
 		}
 		debt = joinedDebt{attributes: debt.attributes[:0], references: debt.references[:0]}

@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/calendar"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,6 +23,9 @@ type dayCollector struct {
 	debts         *debtJoin
 	// debtsCursor precedes the first page of due debts. A listed debt is as it was at that cursor or at any later one.
 	debtsCursor uint64
+	// horizonsMS is the result of listHorizons. awaitedLedger is a ledger of a collected cycle without one, or 0.
+	horizonsMS    []int64
+	awaitedLedger uint32
 
 	movementCount                          int64
 	paidCount, unpaidCount                 uint64
@@ -66,6 +70,10 @@ func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
 			c.collectTransfer(cursor)
 		case journal.KindObligation:
 			c.collectChange(cursor)
+		case journal.KindAccount:
+			if cursor > c.day.CutOffCursor {
+				c.accounts.excludeAccount(c.reader.Payer)
+			}
 		}
 	}
 	c.flushPayment()
@@ -80,7 +88,7 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 	c.reader.CompleteLeg(leg)
 	date := leg.Terms.BusinessDate
 	isLater := date > c.day.Date
-	isEarlier := c.previous != nil && date <= c.previous.Date || leg.Terms.FirstTimeoutMS < c.day.CompleteFromMs
+	isEarlier := c.previous != nil && date <= c.previous.Date || !isLater && c.precedesHorizon(&leg.Terms)
 	if isLater && cursor <= c.nextAfterCursor {
 		c.nextAfterCursor, c.nextFromMS = c.lastCursor, c.reader.TimeMS
 	}
@@ -110,6 +118,25 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 		}
 		c.collectDebt(cursor, obligation, obligation.IsClosed, isLater || obligation.Settled > paid.amount)
 	}
+}
+
+// precedesHorizon reports whether any ledger of a cycle may have lost its history, so that all of them leave it out.
+func (c *dayCollector) precedesHorizon(terms *wire.Terms) bool {
+	if c.day.CompleteFromMs == 0 {
+		return false
+	}
+	awaitedLedger := c.awaitedLedger
+	for _, ledger := range terms.GetLedgers() {
+		switch {
+		case int(ledger) > len(c.horizonsMS):
+		case c.horizonsMS[ledger-1] == unknownHorizon:
+			awaitedLedger = uint32(ledger)
+		case terms.FirstTimeoutMS < c.horizonsMS[ledger-1]:
+			return true
+		}
+	}
+	c.awaitedLedger = awaitedLedger
+	return false
 }
 
 // collectRelease covers a leg that ends unpaid, which closes a debt that was cancelled meanwhile.
@@ -151,9 +178,6 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 	case cursor <= c.previous.GetCutOffCursor():
 	case transfer.ObligationID != "":
 		c.payment, c.hasPayment = *c.countMovement(&paid), true
-		if transfer.SetOff {
-			c.setOffAmount.Add(transfer.Amount)
-		}
 	default:
 		if actor := c.reader.Actor; actor.IsOperator() {
 			paid.operator = actor.Subject
@@ -186,7 +210,14 @@ func (c *dayCollector) collectChange(cursor uint64) {
 		if change.Operator == swap.CloseOperator {
 			c.paidCount++
 			c.paidAmount.Add(change.Paid)
+			if c.payment.isSetOffOutsideCycle() {
+				c.setOffAmount.Add(change.Paid)
+			}
 		}
+	}
+	if cursor > c.day.CutOffCursor && (change.Action == pb.ObligationAction_OBLIGATION_ACTION_RELEASED ||
+		change.Action == pb.ObligationAction_OBLIGATION_ACTION_AMENDED) {
+		c.debts.addUpdate(&debtUpdate{debtor: c.accounts.names[c.reader.Payer], id: obligation.ID, flags: flagChanged})
 	}
 	isLaterPayment := change.Paid > 0 && cursor > c.day.CutOffCursor
 	c.collectDebt(cursor, obligation, true, isLaterPayment || obligation.Settled+obligation.Pending > change.Paid)
@@ -231,7 +262,7 @@ func (c *dayCollector) addIfUnpaid(debt *debtUpdate) {
 	if debt.sequence <= c.postedCount && calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
 		c.unpaidCount++
 		c.unpaidAmount.Add(debt.unsettledAmount)
-		c.accounts.addUnpaid(debt)
+		c.accounts.addUnpaid(debt, c.day.HasPaidDue)
 	}
 }
 

@@ -256,3 +256,70 @@ func TestHistorySinceAnOutageIsKeptUntilTheLedgerHasClosed(t *testing.T) {
 		t.Errorf("after the outage, ledger=1 retains history from %d, expected more than %d", fromMS, startTimeMS)
 	}
 }
+
+// A new closer has a partial calendar, in which only ledger 2 has a cut-off.
+func TestLedgerThatFailedAfterBeginningPaysBeforeItsCutOff(t *testing.T) {
+	for _, version := range []uint8{machine.VersionClosePaymentRounds, machine.NewestVersion} {
+		f := newFixtureWithVersion(t, version)
+		outage := f.startStandbyOutage(0)
+		if _, err := closing.BeginClose(t.Context(), outage, &pb.LedgerDay{Date: monday, PayDue: true}); err != nil {
+			t.Fatal(err)
+		}
+		outage.downLedger = 1
+		if err := outage.advanceBeyondLedgerWait(); err != nil {
+			t.Fatal(err)
+		}
+		outage.downLedger = 0
+		_, _ = closing.NewCloser(silentThirdLedgerEnvironment{outage}, "gateway-2").AdvanceCloses(t.Context())
+		f.advanceCloses()
+		f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+		f.requireOpenDebts(1)
+	}
+}
+
+// silentThirdLedgerEnvironment lists a third ledger, which never answers.
+type silentThirdLedgerEnvironment struct{ *outageEnvironment }
+
+func (e silentThirdLedgerEnvironment) ListLedgers() []*pb.LedgerDescription {
+	return append(e.outageEnvironment.ListLedgers(), &pb.LedgerDescription{Ledger: 3, Currency: "EUR"})
+}
+
+func (e silentThirdLedgerEnvironment) QueryLedger(
+	ctx context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	if number == 3 {
+		return nil, errLedgerDown
+	}
+	return e.outageEnvironment.QueryLedger(ctx, number, query)
+}
+
+// Ledger 2 loses the cycle's history during its outage. Each ledger has its own currency.
+func TestFirstDayOmitsCycleThatExpiredOnLedgerOfAnotherCurrency(t *testing.T) {
+	f := newFixture(t)
+	f.lockLeg(1, "cycle", 0, 30)
+	f.lockLeg(2, "cycle", 0, 30)
+	f.claimLeg(1, "cycle")
+	f.claimLeg(2, "cycle")
+	outage := f.startOutage(2)
+	if err := outage.closeReachableLedgers(monday); err != nil {
+		t.Fatal(err)
+	}
+	f.requireLedgerPhases(monday, pb.DayFenced, pb.DayPhase_DAY_PHASE_UNSPECIFIED)
+	outage.downLedger = 0
+	f.closer = closing.NewCloser(expiredHistoryEnvironment{outage}, "gateway-1")
+	f.advanceCloses()
+	f.requireStatements("-30 +100 -70rent 0", "30 +70 100")
+}
+
+// expiredHistoryEnvironment reports that ledger 2 has no complete history of the cycles of buildReserve.
+type expiredHistoryEnvironment struct{ *outageEnvironment }
+
+func (e expiredHistoryEnvironment) QueryLedger(
+	ctx context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	result, err := e.outageEnvironment.QueryLedger(ctx, number, query)
+	if err == nil && number == 2 {
+		result.CompleteFromMs = startTimeMS + 30_001
+	}
+	return result, err
+}

@@ -525,3 +525,16 @@ func TestClosePaysDebtorThatHasUsedItsRequestIDs(t *testing.T) {
 	f.closeDayWithPayments(monday)
 	f.requireOpenDebts(1)
 }
+
+func TestTotalsOmitIntradaySetOffs(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `post {debtor: "carol" id: "urgent" creditor: "dave" amount: 70 urgent: true}`,
+		`post {debtor: "dave" id: "urgent" creditor: "carol" amount: 70 urgent: true}`,
+		`post {debtor: "carol" id: "routine" creditor: "dave" amount: 3}`,
+		`post {debtor: "dave" id: "routine" creditor: "carol" amount: 3}`)
+	f.closeDayWithPayments(monday)
+	if totals := f.readCalendar().ListDays()[0].Ledgers[0].Totals; totals.PaidAmount != 106 || totals.SetOffAmount != 6 {
+		t.Errorf("totals={%v}, expected paid_amount=106 and set_off_amount=6", totals)
+	}
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}

@@ -66,6 +66,10 @@ const (
 	// flagAttributes covers the fields from sequence on, and flagHeld.
 	flagAttributes
 	flagHeld
+	// flagChanged is set if the debt may have become payable after the cut-off.
+	flagChanged
+	// flagExcluded is pb.UnpaidDebt.is_excluded.
+	flagExcluded
 )
 
 // debtUpdate is what a page of open debts, or one record of the journal, says about an obligation.

@@ -3,6 +3,7 @@ package closing
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -15,12 +16,15 @@ const (
 	maxConcurrentLedgers = 2
 	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
 	maxShardWaitMS = 60_000
+	// unknownHorizon is a result of listHorizons.
+	unknownHorizon = math.MaxInt64
 )
 
-// statementFailure is an error that is not retryable. The closer does not build the statements of date again.
+// statementFailure keeps the closer from building the statements of date again: for good after err, which is not
+// retryable, or else until awaitedLedger has a known horizon.
 type statementFailure struct {
-	date uint32
-	err  *pb.Error
+	date, awaitedLedger uint32
+	err                 *pb.Error
 }
 
 // finishDays fences the first of unclosed that needs it, and has each ledger seal its next day. It requires that
@@ -71,33 +75,36 @@ func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.Ledge
 	})
 }
 
-// findCompleteFromMS returns the CompleteFromMs of the statements of ledger. The ledgers of a currency must leave out the
-// same cycles, so on the cluster's first day it is unknown until all of them are fenced.
-func (c *Closer) findCompleteFromMS(calendar *Calendar, ledger uint32, day *pb.LedgerDay) (timeMS int64, isKnown bool) {
-	if day.CompleteFromMs == 0 {
-		return 0, true
-	}
+// listHorizons returns, indexed by ledger - 1, the first timeout from which the statements of day have a cycle of each
+// ledger. The ledgers of a currency use the latest of theirs, so on the cluster's first day it is unknownHorizon until
+// all of them are fenced.
+func (c *Closer) listHorizons(calendar *Calendar, day *pb.LedgerDay) []int64 {
 	descriptions := c.environment.ListLedgers()
-	for index, state := range calendar.States[:day.LedgerCount] {
-		if descriptions[index].Currency == descriptions[ledger-1].Currency {
-			other := state.FindDay(day.Date)
-			if other.GetPhase() < pb.DayFenced {
-				return 0, false
-			}
-			timeMS = max(timeMS, other.CompleteFromMs)
-		}
+	horizonsMS := make([]int64, len(descriptions))
+	if day.CompleteFromMs == 0 {
+		return horizonsMS
 	}
-	return timeMS, true
+	byCurrency := map[string]int64{}
+	for index, state := range calendar.States[:day.LedgerCount] {
+		horizonMS, currency := int64(unknownHorizon), descriptions[index].Currency
+		if other := state.FindDay(day.Date); other.GetPhase() >= pb.DayFenced {
+			horizonMS = other.CompleteFromMs
+		}
+		byCurrency[currency] = max(byCurrency[currency], horizonMS)
+	}
+	for index, description := range descriptions {
+		horizonsMS[index] = byCurrency[description.Currency]
+	}
+	return horizonsMS
 }
 
 // sealDay takes the ledger's record of its first day that is not closed. It does nothing while that has an open leg.
 func (c *Closer) sealDay(ctx context.Context, calendar *Calendar, ledger uint32, day *pb.LedgerDay) *pb.Error {
-	failure := &c.failures[ledger-1]
-	if failure.date == day.Date {
+	failure, horizonsMS := &c.failures[ledger-1], c.listHorizons(calendar, day)
+	if failure.date == day.Date && (failure.err != nil || horizonsMS[failure.awaitedLedger-1] == unknownHorizon) {
 		return failure.err
 	}
-	completeFromMS, isKnown := c.findCompleteFromMS(calendar, ledger, day)
-	if !isKnown {
+	if horizonsMS[ledger-1] == unknownHorizon {
 		return nil
 	}
 	query := &pb.DayQuery{Kind: &pb.DayQuery_OpenLegsDate{OpenLegsDate: day.Date}}
@@ -111,8 +118,10 @@ func (c *Closer) sealDay(ctx context.Context, calendar *Calendar, ledger uint32,
 	if err != nil || leased.LeaseHolder != c.name {
 		return err
 	}
-	leased.CompleteFromMs = completeFromMS
-	err = c.writeStatements(ctx, ledger, leased, calendar.States[ledger-1].FindPreviousDay(day.Date))
+	awaitedLedger, err := c.writeStatements(ctx, ledger, leased, calendar.States[ledger-1].FindPreviousDay(day.Date), horizonsMS)
+	if awaitedLedger != 0 {
+		*failure = statementFailure{date: day.Date, awaitedLedger: awaitedLedger}
+	}
 	if err != nil && !err.Retryable {
 		err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are not built again until the "+
 			"gateway restarts: %s", swap.FormatDate(day.Date), ledger, err.Message)

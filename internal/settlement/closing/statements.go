@@ -39,8 +39,11 @@ type statementTask struct {
 	holdsHistory bool
 }
 
-// writeStatements builds, stores and seals one ledger's day.
-func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
+// writeStatements builds, stores and seals one ledger's day. horizonsMS is the result of listHorizons. It stores nothing
+// if the day has a trade with awaitedLedger, whose horizon is unknown.
+func (c *Closer) writeStatements(
+	ctx context.Context, ledger uint32, day, previous *pb.LedgerDay, horizonsMS []int64,
+) (awaitedLedger uint32, err *pb.Error) {
 	task := &statementTask{environment: c.environment, ledger: ledger, holder: c.name, lease: day}
 	task.holdsHistory = previous != nil && previous.Date > c.closedDate
 	debts := newDebtJoin(extsort.NewSorter(maxSortRunBytes, c.environment.CreateSortFile))
@@ -49,21 +52,22 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	defer accounts.sorter.Close()
 	debtsCursor, err := task.readDueDebts(ctx, debts)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	collector := newDayCollector(day, previous, accounts, debts, debtsCursor)
-	if err := task.readAccountsAndJournal(ctx, collector); err != nil {
-		return err
+	collector.horizonsMS = horizonsMS
+	if err := task.readAccountsAndJournal(ctx, collector); err != nil || collector.awaitedLedger != 0 {
+		return collector.awaitedLedger, err
 	}
 	sortErr := debts.visitDebts(func() error { return task.checkLease(ctx) }, accounts.addMovement, collector.addIfUnpaid)
 	if debts.sorter.Close(); sortErr == nil {
 		sortErr = task.storeStatements(ctx, collector)
 	}
 	if err, isRejection := errors.AsType[*pb.Error](sortErr); isRejection || sortErr == nil {
-		return err
+		return 0, err
 	}
 	// The gateway's disk may be full. Another gateway takes over once the lease has ended.
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "%v", sortErr)
+	return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "%v", sortErr)
 }
 
 // queryLedger renews the lease during a long read, so that no other gateway repeats the work. It continues without the
@@ -185,7 +189,8 @@ func (t *statementTask) storeStatements(ctx context.Context, collector *dayColle
 		Date: swap.FormatDate(day.Date), PreviousDate: swap.FormatDate(previous.GetDate()),
 		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: t.ledger, LedgerCount: day.LedgerCount,
 		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
-		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(), HasExactUnpaid: true,
+		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(),
+		HasExactUnpaid: true, HasExactTotals: true, HasPaidDue: day.HasPaidDue,
 	}
 	executeCommand := func(command *pb.DayCommand) (*pb.DayResult, error) {
 		result, err := t.environment.ExecuteOnLedger(ctx, t.ledger, pb.NewDayCommand(command))

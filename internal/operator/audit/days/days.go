@@ -7,7 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -47,6 +51,10 @@ type ledgerDay struct {
 	mirrorSum uint64
 	// closeSetOffSum is 0 if each participant has received what it has paid in the set-offs outside any cycle.
 	closeSetOffSum uint64
+	// These cover the payments of the close.
+	paidCount                uint64
+	paidAmount, setOffAmount money.Total
+	unpaidAmount             money.Total
 }
 
 // VerifyDays checks the closed days with dates, which are consecutive closes, and returns the first fault:
@@ -57,6 +65,8 @@ type ledgerDay struct {
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
 //     So it does in the set-offs of the close, on each ledger. In a trade, it pays and receives the two amounts that both legs state.
+//   - The index's totals are those of the entries and the unpaid debts.
+//   - After a paying close, no debtor has both a closing balance and an unpaid debt that the close could have paid.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
 	v := newDayVerifier(source)
 	for _, date := range dates {
@@ -151,7 +161,24 @@ func (d *ledgerDay) checkTotals() error {
 		return fmt.Errorf("entry_count=%d and unpaid_count=%d, expected the index's %d and %d",
 			d.entryCount, d.unpaidCount, totals.GetEntryCount(), totals.GetUnpaidCount())
 	}
+	expected := &pb.DayTotals{
+		EntryCount: d.entryCount, PaidCount: d.paidCount, UnpaidCount: d.unpaidCount,
+		PaidAmount: d.paidAmount.GetCapped(math.MaxInt64), SetOffAmount: d.setOffAmount.GetCapped(math.MaxInt64),
+		UnpaidAmount: d.unpaidAmount.GetCapped(math.MaxInt64),
+	}
+	if d.index.HasExactTotals && !proto.Equal(d.index.Totals, expected) {
+		return fmt.Errorf("the index has totals={%v}, expected the statements' {%v}", d.index.Totals, expected)
+	}
 	return nil
+}
+
+// addClosePayment takes the payer's entry.
+func (d *ledgerDay) addClosePayment(entry *pb.StatementEntry) {
+	d.paidCount++
+	d.paidAmount.Add(entry.Amount)
+	if entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID {
+		d.setOffAmount.Add(entry.Amount)
+	}
 }
 
 func (d *ledgerDay) startPart(part *pb.AccountStatement) error {
@@ -210,6 +237,9 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		if change < 0 {
 			paid.payer, paid.payee = paid.payee, paid.payer
 			day.payments.addPayment(v.seed, paid, entry.Amount)
+			if entry.Operator == swap.CloseOperator && entry.ObligationId != "" {
+				day.addClosePayment(entry)
+			}
 		}
 		day.mirrorSum += maphash.Comparable(v.seed, paid) * uint64(change)
 		if entry.CycleId != "" {
@@ -225,7 +255,12 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		key := [...]string{debt.Debtor, debt.Creditor, debt.ObligationId}
 		term := maphash.Comparable(v.seed, key) * uint64(debt.Amount)
 		if debt.Debtor == part.Participant {
+			if day.index.HasPaidDue && !debt.IsExcluded && part.ClosingBalance > 0 {
+				return fmt.Errorf("obligation_id=%q is due, payable and unpaid, although closing_balance=%d",
+					debt.ObligationId, part.ClosingBalance)
+			}
 			day.unpaidCount++
+			day.unpaidAmount.Add(debt.Amount)
 			term = -term
 		}
 		day.mirrorSum += term

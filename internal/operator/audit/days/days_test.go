@@ -106,6 +106,13 @@ func TestVerifyDaysFindsEachFault(t *testing.T) {
 		"unpaid debt differs": func(_, second *storedDay) {
 			second.alice.Unpaid = []*pb.UnpaidDebt{{Debtor: "bob", Creditor: "alice", Amount: 1}}
 		},
+		"is due, payable and unpaid, although closing_balance=20": func(_, second *storedDay) {
+			second.index.HasPaidDue = true
+			second.alice.Unpaid = []*pb.UnpaidDebt{{Debtor: "alice", Creditor: "bob", Amount: 1}}
+		},
+		"set_off_amount:140": func(_, second *storedDay) {
+			second.index.HasExactTotals, second.index.Totals.SetOffAmount = true, 140
+		},
 		"set-offs of the close": func(_, second *storedDay) {
 			second.alice.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED
 			second.issuer.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
