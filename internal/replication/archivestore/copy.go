@@ -26,6 +26,8 @@ type Copy struct {
 	SnapshotIndex uint64
 	// LastAppendTime is the arrival time of the last entry.
 	LastAppendTime time.Time
+	// IsImported is true if the last entry came from a backup, and not from a leader.
+	IsImported bool
 
 	source       Source
 	origin       *pb.StoredChainOrigin
@@ -45,8 +47,8 @@ func FindCopy(source Source, catalog *pb.StoredArchiveCatalog, lastSequence uint
 func newCopy(source Source, origin *pb.StoredChainOrigin, chain *pb.StoredChain, lastSequence uint64) *Copy {
 	return &Copy{
 		Group: origin.Group, Tail: getTail(chain), Committed: DecodePosition(chain.Committed), SnapshotIndex: origin.Index,
-		LastAppendTime: time.UnixMilli(chain.AppendTimeMs),
-		source:         source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence, release: func() {},
+		LastAppendTime: time.UnixMilli(chain.AppendTimeMs), IsImported: getLastIndex(chain) <= chain.ImportedIndex,
+		source: source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence, release: func() {},
 	}
 }
 

@@ -121,11 +121,16 @@ func (s *Store) Close() (err error) {
 // StartChain detaches group and replaces its chain with an empty one that follows base. A chain with base.Index=0 is
 // complete. Any other is complete after SaveSnapshot, and until then OpenCopy returns the last complete chain.
 func (s *Store) StartChain(group string, base Position) error {
+	return s.StartImportedChain(group, base, 0)
+}
+
+// StartImportedChain is StartChain for a backup's copy that ends at importedIndex.
+func (s *Store) StartImportedChain(group string, base Position, importedIndex uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chain := &pb.StoredChain{
 		Number: s.catalog.ChainCount + 1, FirstSegment: s.getLastSegment().header.Sequence,
-		Base: base.Encode(), Committed: base.Encode(),
+		Base: base.Encode(), Committed: base.Encode(), ImportedIndex: importedIndex,
 	}
 	if base.Index == 0 {
 		chain.Origin = &pb.StoredChainOrigin{Group: group, ChainNumber: chain.Number, FirstSegment: chain.FirstSegment}

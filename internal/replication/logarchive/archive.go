@@ -191,7 +191,7 @@ func (a *Archive) SendCopy(group string, last *pb.ArchivePosition, send func(*pb
 	}
 	err = send(&pb.ArchiveCopyPart{Header: &pb.ArchiveCopyPart_Header{
 		SnapshotIndex: stored.SnapshotIndex, Committed: encodePosition(stored.Committed), Last: encodePosition(stored.Tail.Position),
-		LastAppendTimeMs: stored.LastAppendTime.UnixMilli(), WasAttached: wasAttached,
+		LastAppendTimeMs: stored.LastAppendTime.UnixMilli(), WasAttached: wasAttached, IsImported: stored.IsImported,
 	}})
 	if err == nil && stored.SnapshotIndex != 0 {
 		err = sendSnapshot(stored, send)

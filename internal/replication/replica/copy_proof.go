@@ -27,7 +27,7 @@ var ErrCopyProven = errors.New("the witnesses have confirmed the log archive's c
 // or only the gateways if the archive has seen no detachment. The archive's view alone proves nothing, because it
 // cannot tell a partition from the loss of the group's machines. See journal/decisions/log-archive.md.
 func (n *Node) proveCopy(ctx context.Context, header *pb.ArchiveCopyPart_Header) bool {
-	if n.config.ListWitnesses == nil {
+	if n.config.ListWitnesses == nil || header.IsImported {
 		return false
 	}
 	var gateways sync.WaitGroup

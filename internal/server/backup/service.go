@@ -146,7 +146,7 @@ func (s *Service) ImportCopy(stream pb.BackupService_ImportCopyServer) error {
 	if isNeeded, err := s.isCopyNeeded(header); err != nil || !isNeeded {
 		return errors.Join(err, stream.SendAndClose(&pb.ImportCopyResult{}))
 	}
-	if err := s.Store.StartChain(header.Group, archivestore.DecodePosition(header.Base)); err != nil {
+	if err := s.Store.StartImportedChain(header.Group, archivestore.DecodePosition(header.Base), header.Last.GetIndex()); err != nil {
 		return err
 	}
 	if err := s.importEntries(stream, header); err != nil {

@@ -153,6 +153,13 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CompletionEndedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletionEndedAtMs))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.WaitingLegs != nil {
 		size, err := m.WaitingLegs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -849,6 +856,9 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 	if m.WaitingLegs != nil {
 		l = m.WaitingLegs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CompletionEndedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompletionEndedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1969,6 +1979,25 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletionEndedAtMs", wireType)
+			}
+			m.CompletionEndedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletionEndedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -710,7 +710,9 @@ type ArchiveCopyPart_Header struct {
 	// would see the same in a partition or while it is paused.
 	WasAttached bool `protobuf:"varint,6,opt,name=was_attached,json=wasAttached,proto3" json:"was_attached,omitempty"`
 	// The replica sets this once the witnesses have confirmed the copy.
-	IsProven      bool `protobuf:"varint,5,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	IsProven bool `protobuf:"varint,5,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	// The copy is from a backup, which the group has outlived. Nothing proves such a copy.
+	IsImported    bool `protobuf:"varint,30,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *ArchiveCopyPart_Header) GetIsProven() bool {
 	return false
 }
 
+func (x *ArchiveCopyPart_Header) GetIsImported() bool {
+	if x != nil {
+		return x.IsImported
+	}
+	return false
+}
+
 var File_cervane_v1_log_archive_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_log_archive_proto_rawDesc = "" +
@@ -845,18 +854,20 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\f \x01(\bR\tisDamaged\"*\n" +
 	"\x14ArchiveSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb5\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xd6\x03\n" +
 	"\x0fArchiveCopyPart\x12:\n" +
 	"\x06header\x18\x01 \x01(\v2\".cervane.v1.ArchiveCopyPart.HeaderR\x06header\x12#\n" +
 	"\rsnapshot_data\x18\x02 \x01(\fR\fsnapshotData\x124\n" +
-	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\x8a\x02\n" +
+	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\xab\x02\n" +
 	"\x06Header\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x129\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\tcommitted\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last\x12-\n" +
 	"\x13last_append_time_ms\x18\x04 \x01(\x03R\x10lastAppendTimeMs\x12!\n" +
 	"\fwas_attached\x18\x06 \x01(\bR\vwasAttached\x12\x1b\n" +
-	"\tis_proven\x18\x05 \x01(\bR\bisProven2\xaf\x02\n" +
+	"\tis_proven\x18\x05 \x01(\bR\bisProven\x12\x1f\n" +
+	"\vis_imported\x18\x1e \x01(\bR\n" +
+	"isImported2\xaf\x02\n" +
 	"\x11LogArchiveService\x12<\n" +
 	"\x04Ping\x12\x18.cervane.v1.ArchiveEmpty\x1a\x18.cervane.v1.ArchiveEmpty0\x01\x12E\n" +
 	"\x06Append\x12\x1a.cervane.v1.ArchiveRequest\x1a\x1b.cervane.v1.ArchiveResponse(\x010\x01\x12L\n" +

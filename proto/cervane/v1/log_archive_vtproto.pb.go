@@ -594,6 +594,18 @@ func (m *ArchiveCopyPart_Header) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsImported {
+		i--
+		if m.IsImported {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.WasAttached {
 		i--
 		if m.WasAttached {
@@ -934,6 +946,9 @@ func (m *ArchiveCopyPart_Header) SizeVT() (n int) {
 	}
 	if m.WasAttached {
 		n += 2
+	}
+	if m.IsImported {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2395,6 +2410,26 @@ func (m *ArchiveCopyPart_Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasAttached = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsImported = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
