@@ -55,9 +55,9 @@ func waitUntilIdle(t *testing.T, operator *client.Client) {
 	})
 }
 
-// auditHistory audits three ledgers from genesis, which were down from outageStartMS until this test.
+// auditHistory audits the ledgers from genesis, which were down from outageStartMS until this test.
 func auditHistory(t *testing.T, operator *client.Client, outageStartMS int64) *audit.Report {
-	auditor := audit.New(audit.Config{LedgerCount: 3, Detached: true})
+	auditor := audit.New(audit.Config{LedgerCount: len(readCursors(t, operator)), Detached: true})
 	auditor.ObserveOutage(audit.Outage{StartMS: outageStartMS, EndMS: time.Now().UnixMilli(), Description: "archived"})
 	return requireValue(live.Follow(t.Context(), operator, auditor, live.Options{}).Finish(t.Context()))(t).Report
 }

@@ -7,21 +7,58 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/deployment"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/supervisor"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-func TestMachinesOfThePreviousReleaseJoin(t *testing.T) {
-	previousBinary := os.Getenv(previousBinaryVariable)
-	if previousBinary == "" {
-		t.Skipf("runs only with $%s", previousBinaryVariable)
+// copiedFilesBinaryVariable names a build of release 0.4.0, the last one whose machines run nodes from copied files.
+const copiedFilesBinaryVariable = "CERVANE_0_4_0_BINARY"
+
+func TestRollingUpgradeOfSeparateMachines(t *testing.T) {
+	previousBinary := requireBinary(t, previousBinaryVariable)
+	t.Parallel()
+	started := clustertest.NewDeployment(t)
+	f := &upgradeFixture{t: t, executable: filepath.Join(t.TempDir(), "cervane")}
+	// A symbolic link would not do, because a daemon resolves its own path.
+	require.NoError(t, exec.Command("cp", previousBinary, f.executable).Run())
+	started.Executable = f.executable
+	arguments := []string{
+		"cluster", "init", started.GetOperatorDirectory(), "--hosts", strings.Join(started.ListHosts("1 2 3"), ","),
+		"--archive-hosts", started.GetHost("4"), "--spare-hosts", started.GetHost("5"),
 	}
+	for _, setting := range append(slices.Clone(releaseSettings), "operator_posts_add_members=true") {
+		arguments = append(arguments, "--set", setting)
+	}
+	require.NoError(t, exec.Command(previousBinary, arguments...).Run())
+	ctx, cancel := context.WithTimeout(t.Context(), 6*clustertest.WaitTimeout)
+	defer cancel()
+	require.NoError(t, started.JoinAndBootstrap(ctx))
+	f.Access = started.Access
+	f.connectAndStartLoad()
+	f.requireService("previous-")
+
+	f.installBinary(requireValue(os.Executable())(t))
+	f.restartNodes()
+	f.requireService("restarted-")
+	f.requireEqualDigests(machine.PreviousVersion)
+	require.NoError(t, f.FinishUpgrade(ctx))
+	f.requireService("finished-")
+	f.requireEqualDigests(machine.NewestVersion)
+	f.requireRepair(ctx, started, started.GetHost("1"))
+	f.requireCompleteHistory()
+}
+
+func TestMachinesWithCopiedFilesJoinAfterAStoppedUpgrade(t *testing.T) {
+	previousBinary := requireBinary(t, copiedFilesBinaryVariable)
 	t.Parallel()
 	started := clustertest.NewDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*clustertest.WaitTimeout)
@@ -41,15 +78,18 @@ func TestMachinesOfThePreviousReleaseJoin(t *testing.T) {
 			process.EndSupervision(true)
 		}
 	}
-	for _, host := range hosts {
-		directory := started.GetMachinePath(host, "etc")
-		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(started.GetOperatorDirectory(), "hosts", host))))
-		for _, nodeFile := range requireValue(filepath.Glob(filepath.Join(directory, "nodes", "*", "node.toml")))(t) {
+	startUnits := func(host string) {
+		units[host] = nil
+		for _, nodeFile := range requireValue(filepath.Glob(started.GetMachinePath(host, "etc", "nodes", "*", "node.toml")))(t) {
 			process := supervisor.NewProcess([]string{f.executable, "node", "--config", nodeFile, "--supervised"},
 				started.GetMachinePath(host, "machine.log"), func(error, string) {})
 			units[host] = append(units[host], process)
 			go process.SuperviseChild()
 		}
+	}
+	for _, host := range hosts {
+		require.NoError(t, os.CopyFS(started.GetMachinePath(host, "etc"), os.DirFS(filepath.Join(started.GetOperatorDirectory(), "hosts", host))))
+		startUnits(host)
 		t.Cleanup(func() { stopUnits(host) })
 	}
 	require.NoError(t, started.Open())
@@ -57,9 +97,17 @@ func TestMachinesOfThePreviousReleaseJoin(t *testing.T) {
 	require.NoError(t, f.WaitUntilReady(ctx))
 	f.connectAndStartLoad()
 	f.requireService("previous-")
+	f.stopLoad()
+	waitUntilIdle(t, f.operator)
+	for _, host := range hosts {
+		stopUnits(host)
+	}
 	f.installBinary(requireValue(os.Executable())(t))
-	f.restartNodes()
+	for _, host := range hosts {
+		startUnits(host)
+	}
 	require.NoError(t, f.FinishUpgrade(ctx))
+	f.startLoad()
 
 	for _, host := range hosts {
 		if err := f.ChangeSettings(ctx, []string{"repair_delay=2s"}); err == nil || !strings.Contains(err.Error(), "still runs from copied files") {
@@ -75,14 +123,19 @@ func TestMachinesOfThePreviousReleaseJoin(t *testing.T) {
 		Role: config.RoleArchive, Hosts: started.ListHosts("4"), StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
 		OnWritten: func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
 	}))(t)
-	require.NoError(t, f.ChangeSettings(ctx, []string{"repair_delay=2s"}))
-	started.KillMachine(hosts[0])
-	clustertest.WaitUntil(t, func() error {
-		if f.RefreshConfig(ctx); len(f.Config.ListNodesOn(hosts[0])) > 0 {
-			return fmt.Errorf("the nodes of %s have not been replaced", hosts[0])
+	f.requireRepair(ctx, started, hosts[0])
+	f.requireCompleteHistory()
+}
+
+// requireRepair kills host, and requires that a spare takes over its nodes.
+func (f *upgradeFixture) requireRepair(ctx context.Context, started *deployment.Deployment, host string) {
+	require.NoError(f.t, f.ChangeSettings(ctx, []string{"repair_delay=2s"}))
+	started.KillMachine(host)
+	clustertest.WaitUntil(f.t, func() error {
+		if f.RefreshConfig(ctx); len(f.Config.ListNodesOn(host)) > 0 {
+			return fmt.Errorf("the nodes of %s have not been replaced", host)
 		}
 		return nil
 	})
 	f.requireService("repaired-")
-	f.requireCompleteHistory()
 }

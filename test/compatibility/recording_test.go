@@ -32,6 +32,9 @@ type recording struct {
 	Schema []byte
 	// Prefixes are the arguments of sendScript.
 	Prefixes []string
+	// HasFeatures is true if sendFeatures has run with each prefix too.
+	HasFeatures bool
+	IsBackup    bool
 	// Answers holds the encoded results of readScriptAnswers and readEvents.
 	Answers map[string][][]byte
 	// Cursors holds each ledger's last cursor, and StatementUntilMS the end of the statements.
@@ -50,6 +53,14 @@ func loadRecording(t *testing.T, directory string) *recording {
 	content := requireValue(os.ReadFile(filepath.Join(directory, recordingFile)))(t)
 	requireValue(0, json.Unmarshal(content, loaded))(t)
 	return loaded
+}
+
+// getSettings returns those of the recorded cluster.
+func (r *recording) getSettings() []string {
+	if r.HasFeatures {
+		return featureSettings
+	}
+	return releaseSettings
 }
 
 func (r *recording) saveFile(t *testing.T, directory string) {
@@ -107,6 +118,9 @@ func (r *recording) readScriptAnswers(t *testing.T, operator *client.Client) ans
 			collectItems(t, operator.IterateTokens(ctx, &pb.ListTokensRequest{Subject: prefix + "debtor"}))...)
 	}
 	addAnswers(answers, "members", collectItems(t, operator.IterateMembers(ctx, &pb.ListMembersRequest{}))...)
+	if r.HasFeatures {
+		r.addFeatureAnswers(t, answers, operator)
+	}
 	if r.PageToken != "" {
 		addAnswers(answers, "continued page",
 			collectItems(t, operator.IterateObligations(ctx, &pb.ListObligationsRequest{PageToken: r.PageToken}))...)
@@ -167,8 +181,8 @@ func (r *recording) requireSameAnswers(t *testing.T, operator *client.Client) {
 		}
 		for index, answer := range answers[name] {
 			descriptor := requireValue(files.FindDescriptorByName(proto.MessageName(answer)))(t)
-			actual := decodeKnownFields(t, descriptor, requireValue(proto.Marshal(answer))(t))
-			expected := decodeKnownFields(t, descriptor, encodedAnswers[index])
+			actual := r.decodeKnownFields(t, descriptor, requireValue(proto.Marshal(answer))(t))
+			expected := r.decodeKnownFields(t, descriptor, encodedAnswers[index])
 			if !proto.Equal(actual, expected) {
 				t.Fatalf("%s[%d]={%v}, expected {%v}", name, index, actual, expected)
 			}
@@ -176,8 +190,12 @@ func (r *recording) requireSameAnswers(t *testing.T, operator *client.Client) {
 	}
 }
 
-func decodeKnownFields(t *testing.T, descriptor protoreflect.Descriptor, encoded []byte) proto.Message {
+func (r *recording) decodeKnownFields(t *testing.T, descriptor protoreflect.Descriptor, encoded []byte) proto.Message {
 	message := dynamicpb.NewMessage(descriptor.(protoreflect.MessageDescriptor))
 	requireValue(0, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message))(t)
+	// A restored cluster has an ID of its own.
+	if field := message.Descriptor().Fields().ByName("cluster_id"); field != nil && r.IsBackup {
+		message.Clear(field)
+	}
 	return message
 }

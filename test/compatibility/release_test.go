@@ -18,7 +18,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The archives of formats 2 to 6 were written by the commits 1bb8e3e, 8a524f9, d41d5fb, 66b2649 and 93efd43.
+// The archives of formats 2 to 7 were written by the commits 1bb8e3e, 8a524f9, d41d5fb, 66b2649, 93efd43 and 9c80b0a.
 func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -26,7 +26,7 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 			directory := extractArchive(t, path)
 			recorded := loadRecording(t, directory)
 			writeFixedTokenKeys(t, directory)
-			running := clustertest.StartInDirectory(t, directory, releaseSettings...)
+			running := clustertest.StartInDirectory(t, directory, recorded.getSettings()...)
 			operator := running.NewOperatorClient()
 			recorded.requireSameAnswers(t, operator)
 			recorded.requireTokenVerdicts(t, operator)
@@ -45,7 +45,7 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 
 			// The second start reads entries of both versions.
 			running.Kill()
-			restarted := clustertest.StartInDirectory(t, directory, releaseSettings...)
+			restarted := clustertest.StartInDirectory(t, directory, recorded.getSettings()...)
 			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
 
 			rebuildFromAddedArchive(t, restarted)
@@ -98,7 +98,7 @@ func checkBackup(t *testing.T, path string) {
 	state := requireValue(backup.FindState(time.Time{}))(t)
 	requireValue(backup.Verify(t.Context(), state))(t)
 	requireValue(backup.Restore(t.Context(), state, directory, cluster.Deployment{}))(t)
-	running := clustertest.StartInDirectory(t, directory, releaseSettings...)
+	running := clustertest.StartInDirectory(t, directory, recorded.getSettings()...)
 	operator := running.NewOperatorClient()
 	for ledger := range uint32(loadLedgerCount) {
 		request := &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}
@@ -116,6 +116,9 @@ func checkBackup(t *testing.T, path string) {
 func (r *recording) repeatWrites(t *testing.T, operator *client.Client) {
 	for _, prefix := range r.Prefixes {
 		repeatScript(t, operator, prefix)
+		if r.HasFeatures {
+			repeatFeatures(t, operator, prefix)
+		}
 	}
 	var numbers []int
 	for number := range r.LoadCount {
@@ -136,7 +139,7 @@ func (r *recording) repeatWrites(t *testing.T, operator *client.Client) {
 func (r *recording) requireResumedStreams(t *testing.T, operator *client.Client) {
 	const maxClockSkewMS = 3000
 	var escrowAtCrash int64
-	for index, lastCursor := range readCursors(t, operator) {
+	for index, lastCursor := range readCursors(t, operator)[:loadLedgerCount] {
 		batches := readEvents(t, operator, uint32(index+1), r.Cursors[index], lastCursor)
 		laterIndex := slices.IndexFunc(batches, func(batch *pb.LedgerEventBatch) bool {
 			return batch.TimeMs > r.CrashTimeMS+maxClockSkewMS

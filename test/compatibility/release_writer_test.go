@@ -41,7 +41,7 @@ func TestWriteRelease(t *testing.T) {
 		directory := t.TempDir()
 		options := cluster.Options{
 			Directory: directory, Executable: *releaseBinary,
-			Overrides: append(slices.Clone(releaseSettings), fmt.Sprint("replica_count=", replicaCount)),
+			Overrides: append(slices.Clone(featureSettings), fmt.Sprint("replica_count=", replicaCount)),
 		}
 		requireValue(cluster.Start(t.Context(), options))(t).Stop()
 		writeFixedTokenKeys(t, directory)
@@ -55,11 +55,13 @@ func TestWriteRelease(t *testing.T) {
 				Amount: 1_000_000, RequestId: fmt.Sprint("load-", number),
 			}))(t)
 		}
+		features := &featureScript{t: t, access: local.Access, operator: operator}
+		features.sendFeatures("snapshot-")
 		tokens := sendScript(t, operator, "snapshot-")
 		if replicaCount == 3 {
 			writeBackupArchive(t, local, operator)
 		}
-		recorded := killUnderLoad(t, local, operator)
+		recorded := killUnderLoad(t, local, operator, features)
 		recorded.Tokens = append(recorded.Tokens, tokens...)
 		recorded.saveFile(t, directory)
 		writeArchive(t, directory, fmt.Sprintf("%s-crash-%d.zip", *releasePrefix, replicaCount))
@@ -68,7 +70,7 @@ func TestWriteRelease(t *testing.T) {
 
 func writeBackupArchive(t *testing.T, local *cluster.Local, operator *client.Client) {
 	directory := t.TempDir()
-	recorded := &recording{Prefixes: []string{"snapshot-"}}
+	recorded := &recording{Prefixes: []string{"snapshot-"}, HasFeatures: true, IsBackup: true}
 	recorded.recordScripts(t, operator)
 	recorded.recordEvents(t, operator)
 	requireValue(recovery.CreateBackup(t.Context(), local.Access, filepath.Join(directory, "backup"), time.Minute))(t)
@@ -92,8 +94,8 @@ func (r *recording) recordEvents(t *testing.T, operator *client.Client) {
 	}
 }
 
-func killUnderLoad(t *testing.T, local *cluster.Local, operator *client.Client) *recording {
-	recorded := &recording{Prefixes: []string{"snapshot-", "tail-"}}
+func killUnderLoad(t *testing.T, local *cluster.Local, operator *client.Client, features *featureScript) *recording {
+	recorded := &recording{Prefixes: []string{"snapshot-", "tail-"}, HasFeatures: true}
 	ctx, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
 	var load sync.WaitGroup
@@ -109,7 +111,10 @@ func killUnderLoad(t *testing.T, local *cluster.Local, operator *client.Client) 
 		waitForEscrow(t, operator, uint32(index+1))
 		takeSnapshot(t, local, config.RoleLedger, index+1)
 	}
+	takeSnapshot(t, local, config.RoleLedger, guardedLedger)
+	takeSnapshot(t, local, config.RoleLedger, backedLedger)
 	takeSnapshot(t, local, config.RoleCoordinator, 1)
+	features.sendFeatures("tail-")
 	recorded.Tokens = sendScript(t, operator, "tail-")
 	firstPage := &pb.ListObligationsRequest{Participant: "snapshot-debtor", Limit: 2}
 	recorded.PageToken = requireValue(operator.ListObligations(ctx, firstPage))(t).NextPageToken

@@ -44,13 +44,21 @@ type upgradeFixture struct {
 	// tokens has those of each script in prefixes.
 	prefixes []string
 	tokens   []recordedToken
+	// features is nil unless the cluster has featureSettings.
+	features *featureScript
+}
+
+// requireBinary returns the path in the environment's variable, and skips the test without it.
+func requireBinary(t *testing.T, variable string) string {
+	path := os.Getenv(variable)
+	if path == "" {
+		t.Skipf("runs only with $%s", variable)
+	}
+	return path
 }
 
 func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
-	previousBinary := os.Getenv(previousBinaryVariable)
-	if previousBinary == "" {
-		t.Skipf("runs only with $%s", previousBinaryVariable)
-	}
+	previousBinary := requireBinary(t, previousBinaryVariable)
 	t.Parallel()
 	longtest.AcquireClusterSlot(t)
 	ctx, currentBinary := t.Context(), requireValue(os.Executable())(t)
@@ -90,13 +98,16 @@ func (f *upgradeFixture) requireCompleteHistory() {
 	f.stopLoad()
 	for _, prefix := range f.prefixes {
 		repeatScript(t, f.operator, prefix)
+		if f.features != nil {
+			repeatFeatures(t, f.operator, prefix)
+		}
 	}
 	(&recording{Tokens: f.tokens}).requireTokenVerdicts(t, f.operator)
 	for number := range f.postedCount.Load() {
 		waitUntilSettled(t, f.operator, buildLoadRequest(int(number)))
 	}
 	waitUntilIdle(t, f.operator)
-	auditor := audit.New(audit.Config{LedgerCount: loadLedgerCount, Detached: true})
+	auditor := audit.New(audit.Config{LedgerCount: f.Config.Settings.LedgerCount, Detached: true})
 	result := requireValue(live.Follow(ctx, f.operator, auditor, live.Options{}).Finish(ctx))(t)
 	require.NoError(t, result.Report.GetError())
 }
@@ -107,7 +118,7 @@ func startUpgradeFixture(t *testing.T, previousBinary string) *upgradeFixture {
 	// A symbolic link would not do, because the supervisor resolves its own path.
 	require.NoError(t, exec.Command("cp", previousBinary, f.executable).Run())
 	arguments := []string{"cluster", "up", directory, "--json"}
-	for _, setting := range append(releaseSettings, "operator_posts_add_members=true") {
+	for _, setting := range append(slices.Clone(featureSettings), "operator_posts_add_members=true") {
 		arguments = append(arguments, "--set", setting)
 	}
 	supervisor := exec.Command(f.executable, arguments...)
@@ -122,6 +133,7 @@ func startUpgradeFixture(t *testing.T, previousBinary string) *upgradeFixture {
 	f.Access = requireValue(cluster.Open(directory))(t)
 	t.Cleanup(f.Close)
 	f.connectAndStartLoad()
+	f.features = &featureScript{t: t, access: f.Access, operator: f.operator}
 	return f
 }
 
@@ -198,6 +210,9 @@ func (f *upgradeFixture) requireService(prefix string) {
 	defer cancel()
 	require.NoError(f.t, f.WaitUntilReady(ctx))
 	(&recording{Tokens: f.tokens}).requireTokenVerdicts(f.t, f.operator)
+	if f.features != nil {
+		f.features.sendFeatures(prefix)
+	}
 	f.tokens = slices.Concat(f.tokens, sendScript(f.t, f.operator, prefix), revokeMemberTokens(f.t, f.operator, prefix))
 	f.prefixes = append(f.prefixes, prefix)
 	waitUntilSettled(f.t, f.operator, buildLoadRequest(int(f.postedCount.Load()+1)))

@@ -25,6 +25,8 @@ var ErrUnsupported = errors.New("each machine is an address in 127.0.0.0/8, whic
 type Deployment struct {
 	// Access is set by Open.
 	*cluster.Access
+	// Executable runs the machines. New sets it to that of this process.
+	Executable         string
 	directory, network string
 	reservations       supervisor.PortReservations
 
@@ -41,7 +43,11 @@ func New(directory string) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Deployment{directory: directory, processes: map[string]*supervisor.Process{}}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	d := &Deployment{Executable: executable, directory: directory, processes: map[string]*supervisor.Process{}}
 	d.network, err = d.reservations.ReserveNetwork()
 	return d, err
 }
@@ -125,11 +131,7 @@ func (d *Deployment) JoinMachine(ctx context.Context, name string) error {
 
 // StartMachine runs a machine that has joined, and is not running.
 func (d *Deployment) StartMachine(host string) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	arguments := []string{executable, "machine", "run", "--directory", d.GetMachinePath(host, "etc")}
+	arguments := []string{d.Executable, "machine", "run", "--directory", d.GetMachinePath(host, "etc")}
 	process := supervisor.NewProcess(arguments, d.GetMachinePath(host, "machine.log"), func(error, string) {})
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

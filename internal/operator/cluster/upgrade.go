@@ -47,8 +47,8 @@ func (s UpgradeState) CheckFinished() error {
 			`machines, and run "cervane cluster restart"`, s.OldNodes)
 	}
 	if len(s.PendingReplicas) > 0 {
-		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release, and no ` +
-			`close with --pay-due runs, until "cervane cluster finish-upgrade"`)
+		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release ` +
+			`until "cervane cluster finish-upgrade"`)
 	}
 	return nil
 }
@@ -117,8 +117,8 @@ func (a *Access) checkRollingUpgrade(ctx context.Context) error {
 func checkRunningVersion(statuses []*pb.MemberStatus) error {
 	for _, status := range statuses {
 		if status.Role == pb.MemberRole_MEMBER_ROLE_LEADER && status.Version < machine.PreviousVersion {
-			return fmt.Errorf("ledger-1 runs state-machine version=%d, expected at least %d: upgrade to release 0.4.0 "+
-				"first, or stop every node and start it on the new binary", status.Version, machine.PreviousVersion)
+			return fmt.Errorf("ledger-1 runs state-machine version=%d, expected at least %d: finish the upgrade to release "+
+				"0.5.0 first, or stop every node and start it on the new binary", status.Version, machine.PreviousVersion)
 		}
 	}
 	return nil

@@ -153,7 +153,7 @@ const (
 	VersionWildcardLookalikes = 6
 )
 
-// The rules of version 7, which is not released yet, follow by subject.
+// The rules of version 7 follow by subject.
 
 // Replication.
 const (
@@ -250,3 +250,21 @@ const VersionCashLegs = 7
 
 // VersionRetirement: a ledger applies pb.RetireCommand.
 const VersionRetirement = 7
+
+// The rules of version 8, which is not released yet, follow by subject.
+
+// Guards and approvals.
+
+// The close of day and the order of debts.
+
+// Moves and trades.
+
+// The work of an entry, and overload.
+
+// Replication, the log archive and backups.
+
+// Accepted losses and restores.
+
+// The vault and imports.
+
+// Outcomes and events.

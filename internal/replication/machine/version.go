@@ -10,9 +10,9 @@ const (
 	OldestVersion = 2
 	// PreviousVersion is that of the previous release, the only one whose nodes can run beside this build's.
 	// A group reaches it by itself, and leaves it only when the operator finishes the upgrade.
-	PreviousVersion = 6
+	PreviousVersion = 7
 	// NewestVersion is the last version that they implement.
-	NewestVersion = 7
+	NewestVersion = 8
 )
 
 // Rewriter is implemented by the History that Migration.Convert receives.

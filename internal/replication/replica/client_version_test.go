@@ -95,7 +95,8 @@ func TestVersionFollowsTheLatestLeader(t *testing.T) {
 	}{
 		{name: "follower", claim: &pb.GroupLeadership{Term: 1}, expected: 0},
 		{name: "replaying leader", claim: newClaim(1, 0), expected: 0},
-		{name: "leader of release 0.4.0", claim: &pb.GroupLeadership{Term: 2, IsLeader: true}, expected: previous},
+		{name: "leader that announces no version", claim: &pb.GroupLeadership{Term: 2, IsLeader: true}, expected: 0},
+		{name: "leader of the previous release", claim: newClaim(2, previous), expected: previous},
 		{name: "raised version", claim: newClaim(3, newest), expected: newest},
 		{name: "lost connection", expected: newest},
 		{name: "replaying successor", claim: newClaim(4, 0), expected: newest},

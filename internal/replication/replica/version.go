@@ -39,9 +39,6 @@ func (t *versionTracker) observeClaim(claim *pb.GroupLeadership) {
 		return
 	}
 	version := uint8(claim.GetVersion())
-	if claim.Version == nil {
-		version = machine.PreviousVersion
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// A later term may have a lower version, after a loss of data. A deposed leader's lower version does not count.

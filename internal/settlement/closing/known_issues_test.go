@@ -32,18 +32,6 @@ func (f *fixture) getRetainedFromMS() int64 {
 	return f.ledgers[0].GetRetainedFromMS()
 }
 
-// Only a gateway of release 0.4.0 can plan the payments of version 6. See journal/decisions/close-payments.md.
-func TestKnownIssueScheduledCloseWithPaymentsRunsDuringAnUpgrade(t *testing.T) {
-	f := newFixtureWithVersion(t, machine.PreviousVersion)
-	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "17:00" pay_due: true}}}`)
-	f.runUntil(startTimeMS + 17*hourMS)
-	var err error
-	if _, closeErr := f.closer.AdvanceCloses(t.Context()); len(f.readCalendar().ListDays()) == 0 {
-		err = fmt.Errorf("no close has begun at its scheduled time: %s", closeErr.GetMessage())
-	}
-	knownissue.ExpectFailure(t, "finish-upgrade", err)
-}
-
 // In each case, one ledger begins monday and fails before its cut-off. See journal/decisions/close-without-a-ledger.md.
 func TestKnownIssueLostProposalGivesNoSecondClose(t *testing.T) {
 	beginMonday := func(outage *outageEnvironment) {

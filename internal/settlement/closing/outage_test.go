@@ -206,7 +206,7 @@ func TestLedgerThatWasDownClosesAndPaysAfterTheOthers(t *testing.T) {
 }
 
 func TestCloseWithoutALedgerIsRefusedBeforeTheUpgrade(t *testing.T) {
-	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	f := newFixtureWithVersion(t, machine.VersionLedgerBusinessDates-1)
 	if err := f.startOutage(2).closeReachableLedgers(monday); !strings.Contains(err.GetMessage(), "every ledger until") {
 		t.Errorf("error=%v, expected one that asks for the upgrade", err)
 	}

@@ -8,7 +8,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// AwaitsUpgrade is true while a ledger applies the previous release's rules, by which it computes no payments.
+// AwaitsUpgrade is true while a ledger applies the rules of version 6 or earlier, by which it computes no payments.
 func (c *Calendar) AwaitsUpgrade() bool { return c.minVersion < machine.VersionClosePaymentRounds }
 
 func (c *Calendar) checkPaymentsSupported(date uint32) *pb.Error {

@@ -474,7 +474,7 @@ func TestStatementHasSetOffOfTheClose(t *testing.T) {
 }
 
 func TestCloseWithPaymentsWaitsForTheEndOfAnUpgrade(t *testing.T) {
-	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	f := newFixtureWithVersion(t, machine.VersionClosePaymentRounds-1)
 	_, err := closing.BeginClose(t.Context(), f, &pb.LedgerDay{Date: monday, PayDue: true})
 	if !strings.Contains(err.GetMessage(), "finish-upgrade") || len(f.readCalendar().ListDays()) > 0 {
 		t.Fatalf("BeginClose returned %v, expected a refusal that names finish-upgrade", err)
@@ -537,4 +537,13 @@ func TestTotalsOmitIntradaySetOffs(t *testing.T) {
 		t.Errorf("totals={%v}, expected paid_amount=106 and set_off_amount=6", totals)
 	}
 	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestScheduledCloseWithPaymentsRunsDuringAnUpgrade(t *testing.T) {
+	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "17:00" pay_due: true}}}`)
+	f.runUntil(startTimeMS + 17*hourMS)
+	if _, closeErr := f.closer.AdvanceCloses(t.Context()); len(f.readCalendar().ListDays()) == 0 {
+		t.Errorf("no close has begun at its scheduled time: %s", closeErr.GetMessage())
+	}
 }

@@ -72,7 +72,7 @@ func TestDebtOfTheNextDateIsNotDueBeforeACutOffWestOfUTC(t *testing.T) {
 
 func TestUpgradeKeepsStoredDueTimesAndAdoptsTheZoneOfTheSchedule(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	f := newFixtureWithVersion(t, machine.VersionCalendarTimeZone-1)
 	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "23:00" time_zone: "Asia/Tokyo"}}}`,
 		formatDatedPost("stored", monday+9))
 	f.advanceCloses()

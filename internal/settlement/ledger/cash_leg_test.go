@@ -126,9 +126,9 @@ func TestPositionsCountOnlyPayableDebts(t *testing.T) {
 	}
 }
 
-func TestPreviousVersionHasNoCashLegs(t *testing.T) {
+func TestVersion6HasNoCashLegs(t *testing.T) {
 	t.Parallel()
-	f := newFundedFixtureInVersion(t, machine.PreviousVersion)
+	f := newFundedFixtureInVersion(t, machine.VersionCashLegs-1)
 	f.expectCode(buildCashLeg("s", "alice", "bob", 1, &pb.LegPurpose{PayerRole: roleRequester, PayeeRole: roleRequester}),
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 	f.expectCode(buildTradePost("alice"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)

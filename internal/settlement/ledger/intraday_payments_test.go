@@ -65,7 +65,7 @@ func TestUpdateKeepsTheAbsentSettings(t *testing.T) {
 
 func TestVersion6HasNoSettingsUrgencyOrConfirmation(t *testing.T) {
 	t.Parallel()
-	f := newFundedFixtureInVersion(t, machine.PreviousVersion)
+	f := newFundedFixtureInVersion(t, machine.VersionAccountSettings-1)
 	f.expectCode(buildSettings("r", "alice", true, 0), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	f.expectCode(f.buildConfirmation(100, 100), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	f.expectCode(&pb.PostCommand{Debtor: "alice", Id: "z", Creditor: "bob", Amount: 1, Urgent: true},

@@ -156,7 +156,7 @@ func TestRemovalIsUnfinishedUntilItsConfirmationOrTimeout(t *testing.T) {
 
 func TestRemovalSequenceRisesAcrossALossOfData(t *testing.T) {
 	t.Parallel()
-	for version, isRiseExpected := range map[uint8]bool{machine.PreviousVersion: false, machine.NewestVersion: true} {
+	for version, isRiseExpected := range map[uint8]bool{machine.VersionTimedRemovalSequences - 1: false, machine.NewestVersion: true} {
 		// The second log lacks the removals of the first, and continues 1 ms later.
 		lost, continued := newRegistryLog(t, version, 1000), newRegistryLog(t, version, 1001)
 		lost.addMember("alice", 0)

@@ -34,7 +34,7 @@ func TestEncodeEntryCompressesOnlyLargeRequestsOfVersion7(t *testing.T) {
 		{name: "large", version: machine.VersionCompressedRequests, payload: repetitive, isCompressed: true},
 		{name: "small", version: machine.VersionCompressedRequests, payload: repetitive[:minCompressedBytes/2]},
 		{name: "random", version: machine.VersionCompressedRequests, payload: random},
-		{name: "previous release", version: machine.PreviousVersion, payload: repetitive},
+		{name: "earlier version", version: machine.VersionCompressedRequests - 1, payload: repetitive},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

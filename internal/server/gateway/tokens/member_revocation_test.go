@@ -30,7 +30,7 @@ import (
 
 // runInBothVersions calls run with gateways that use epochs, and with gateways whose groups still log version 6.
 func runInBothVersions(t *testing.T, run func(context.Context, *testing.T, *gatewayPair)) {
-	for _, version := range []uint32{machine.PreviousVersion, machine.VersionTokenEpochs} {
+	for _, version := range []uint32{machine.VersionTokenEpochs - 1, machine.VersionTokenEpochs} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			t.Parallel()
 			ctx, p := startGatewayPairInVersion(t, version)
@@ -94,7 +94,7 @@ func TestMemberRevocationNeedsTheRegistryOnlyForPostdatedTokensInVersion6(t *tes
 func TestRemovalInVersion6IsUnavailableWithoutTheTokenList(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)
-	ctx, p := startGatewayPairInVersion(t, machine.PreviousVersion)
+	ctx, p := startGatewayPairInVersion(t, machine.VersionTokenEpochs-1)
 	alice := p.newPostdatedClient(t)
 	require.NoError(t, apitest.GetError(alice.ListTokens(ctx, &pb.ListTokensRequest{})))
 	p.registryFilter.isBlocked.Store(new(func(payload []byte) bool { return decodeRegistryQuery(payload).GetTokens() != nil }))

@@ -105,7 +105,7 @@ func TestMemberHasALimitOfTokens(t *testing.T) {
 
 func TestLimitedTokenAwaitsTheEndOfAnUpgrade(t *testing.T) {
 	t.Parallel()
-	ctx, p := startGatewayPairInVersion(t, machine.PreviousVersion)
+	ctx, p := startGatewayPairInVersion(t, machine.VersionTokenEpochs-1)
 	expectCode(t, apitest.GetError(p.operators[0].IssueToken(ctx, newLimitedRequest("alice", "read"))), connect.CodeInvalidArgument)
 	expectCode(t, apitest.GetError(p.issueMemberClient(ctx, t).IssueToken(ctx, newIssueRequest("alice"))), connect.CodeInvalidArgument)
 }
