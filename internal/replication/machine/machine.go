@@ -48,6 +48,19 @@ type Entry struct {
 	// NeedsResponses is false if no caller waits at this replica, which lets
 	// Apply skip encoding them. It must not influence state or history.
 	NeedsResponses bool
+	// OnStep is nil unless the replica measures the entry. See FinishStep.
+	OnStep func(requestIndex int)
+}
+
+// NoRequest is the argument of Entry.FinishStep after work that no single request has caused.
+const NoRequest = -1
+
+// FinishStep lets the replica charge the time since the last step to the request at requestIndex. Without any call,
+// the requests share the entry's time equally.
+func (e *Entry) FinishStep(requestIndex int) {
+	if e.OnStep != nil {
+		e.OnStep(requestIndex)
+	}
 }
 
 // Stream identifies one of a group's append-only record streams.

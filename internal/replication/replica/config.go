@@ -84,6 +84,8 @@ type Hooks struct {
 	ReduceRecord func(record []byte) []byte
 	// NewPredictor returns the source of one stream of Client.SubscribeHints. It runs concurrently, like ReduceRecord.
 	NewPredictor func() machine.Predictor
+	// GetOwner returns the core.Command.Owner of a request. It runs concurrently, like ReduceRecord.
+	GetOwner func(request machine.Request) uint64
 }
 
 // Faults inject failures in tests. Each may be nil, and must be safe for

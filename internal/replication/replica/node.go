@@ -171,6 +171,7 @@ func (n *Node) openStorage() (err error) {
 		OnApplied:    config.Hooks.OnApplied,
 		OnLeadership: config.Hooks.OnLeadership,
 		OnSettings:   config.Hooks.OnSettings,
+		GetTime:      func() time.Duration { return time.Since(n.startedAt) },
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)
@@ -345,6 +346,9 @@ func (n *Node) Submit(payload []byte, priority Priority, callback Callback) {
 // submitCommands returns, for each command, nil or the reason why it was refused.
 func (n *Node) submitCommands(commands ...core.Command) []error {
 	refusals := make([]error, len(commands))
+	for index := 0; n.config.Hooks.GetOwner != nil && index < len(commands); index++ {
+		commands[index].Owner = n.config.Hooks.GetOwner(commands[index].Request)
+	}
 	isRunning := n.driveCore(func(now core.Instant) {
 		for index, command := range commands {
 			if refusals[index] = n.core.Submit(now, command); refusals[index] == nil {

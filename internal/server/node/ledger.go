@@ -47,6 +47,7 @@ func startLedger(environment *Environment) error {
 	}
 	var err error
 	hooks := replica.Hooks{
+		GetOwner:     ledger.GetRequestOwner,
 		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
 		ReduceRecord: journal.ReduceBatch, NewPredictor: state.NewPredictor,
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -30,7 +29,7 @@ const (
 	minDeferralCount = 256
 	// maxReleasedCount obligations in memory suspend the release, which leaves capacity for posts that are due.
 	maxReleasedCount = maxOpenObligations / 10 * 9
-	// From minConcurrentReadCount look-ups in a chunk of posts on, each readsPerGoroutine of them get a goroutine.
+	// From minConcurrentReadCount look-ups in a chunk of writes on, each readsPerGoroutine of them get a goroutine.
 	minConcurrentReadCount, readsPerGoroutine = 64, 16
 )
 
@@ -119,6 +118,9 @@ func (l *Ledger) findDeferred(debtor int32, key machine.IDKey) *deferred.Obligat
 	if !l.deferred.HasDebts(debtor, 1) {
 		return nil
 	}
+	if found := l.readAheadDebts[key]; found != nil {
+		return found
+	}
 	found, err := l.deferred.GetReader().FindObligation(key)
 	requireDecodable(err)
 	return found
@@ -129,40 +131,67 @@ func (l *Ledger) findDeferredPost(write *preparedWrite, debtor int32) *deferred.
 	if write.isNotDeferred {
 		return nil
 	}
-	// Until an entry's end, the deferred obligations change only by a removal.
-	if write.stored != nil && write.storedCount == l.deferred.GetCount() {
-		return write.stored
-	}
 	return l.findDeferred(debtor, write.Key)
 }
 
-// readRepeatedPosts sets preparedWrite.stored if many of writes may repeat deferred obligations, as those of a file that
-// is imported again do. Each takes two reads from disk, which would otherwise follow each other. It changes no result.
-func (l *Ledger) readRepeatedPosts(writes []preparedWrite) {
-	if l.deferred.GetCount() == 0 {
+// readDeferredAhead fills readAheadDebts if many of writes may name deferred obligations, as those of a file that is
+// imported again or of a bulk cancellation do. Each takes two reads from disk, which would otherwise follow each other.
+// It changes no result, because until an entry's end the deferred obligations change only by reloadObligation.
+func (l *Ledger) readDeferredAhead(writes []preparedWrite) {
+	if l.deferred.GetCount() == 0 || len(writes) < minConcurrentReadCount {
 		return
 	}
 	var selected []*preparedWrite
 	for index := range writes {
-		if write := &writes[index]; !write.isNotDeferred && write.Command == nil {
+		if write := &writes[index]; write.Command != nil || !write.isNotDeferred {
 			selected = append(selected, write)
 		}
 	}
 	if len(selected) < minConcurrentReadCount {
 		return
 	}
-	reader, storedCount := l.deferred.GetReader(), l.deferred.GetCount()
+	reader := l.deferred.GetReader()
+	keys, found := make([]machine.IDKey, len(selected)), make([]*deferred.Obligation, len(selected))
 	var reading sync.WaitGroup
-	for group := range slices.Chunk(selected, readsPerGoroutine) {
+	for first := 0; first < len(selected); first += readsPerGoroutine {
 		reading.Go(func() {
-			for _, write := range group {
-				// After an error, findDeferred repeats the read.
-				write.stored, _ = reader.FindObligation(write.Key)
-				write.storedCount = storedCount
+			for index := first; index < min(first+readsPerGoroutine, len(selected)); index++ {
+				var hasKey bool
+				if keys[index], hasKey = selected[index].getObligationKey(); hasKey {
+					// After an error, findDeferred repeats the read.
+					found[index], _ = reader.FindObligation(keys[index])
+				}
 			}
 		})
 	}
 	reading.Wait()
+	l.readAheadDebts = make(map[machine.IDKey]*deferred.Obligation, len(keys))
+	for index, key := range keys {
+		l.readAheadDebts[key] = found[index]
+	}
+}
+
+// getObligationKey returns the key of the obligation that the write posts or changes, if there is one.
+func (w *preparedWrite) getObligationKey() (key machine.IDKey, hasKey bool) {
+	if w.Command == nil {
+		return w.Key, true
+	}
+	var command pb.LedgerCommand
+	if command.UnmarshalVT(w.Command) != nil {
+		return key, false
+	}
+	for _, named := range []interface {
+		GetDebtor() string
+		GetId() string
+	}{
+		command.GetCancelObligation(), command.GetAmend(), command.GetHoldObligation(), command.GetConfirmObligation(),
+		command.GetPayObligation(),
+	} {
+		if named.GetId() != "" {
+			return debts.ComputeKey(named.GetDebtor(), named.GetId()), true
+		}
+	}
+	return key, false
 }
 
 // screenDeferredPosts sets isNotDeferred, which holds until the entry's end. It may run on a worker.
@@ -178,7 +207,7 @@ func (p *preparer) screenDeferredPosts(writes []preparedWrite) {
 	}
 	p.rows.ScreenRows(p.rowKeys[:len(writes)], p.mayBeUsed[:])
 	for index := range writes {
-		writes[index].isNotDeferred, writes[index].stored = !p.mayBeUsed[index], nil
+		writes[index].isNotDeferred = !p.mayBeUsed[index]
 	}
 }
 
@@ -193,6 +222,7 @@ func requireDecodable(err error) {
 func (l *Ledger) reloadObligation(key machine.IDKey, found *deferred.Obligation) debts.Ref {
 	l.invalidateProbes(hashPostKey(&key))
 	l.deferred.RemoveObligation(key, found)
+	delete(l.readAheadDebts, key)
 	l.getDebts(found.GetDebtor())
 	reloaded := l.debts.ReloadObligation(found.Stored, &l.accounts)
 	if found.DueAtMS <= l.timeMS {

@@ -100,6 +100,8 @@ type Ledger struct {
 	// isActorDelegated is its wire.BatchHeader.IsDelegated.
 	isActorDelegated bool
 	round            roundRequest
+	// readAheadDebts is nil outside a chunk of writes; see readDeferredAhead.
+	readAheadDebts map[machine.IDKey]*deferred.Obligation
 	// requestedReleaseCount is the result of requestRelease.
 	requestedReleaseCount int
 	// notify is true while leg transitions are not the answer to a coordinator's command.
@@ -192,6 +194,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.markMissedDeadlines()
 	l.expirePauseLease()
 	l.finishStep()
+	entry.FinishStep(machine.NoRequest)
 
 	var drafts []draftResponse
 	if entry.NeedsResponses {
@@ -204,6 +207,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		}
 		l.applyRequest(index, request, response)
 		l.finishStep()
+		entry.FinishStep(index)
 	}
 	if l.pool != nil {
 		l.stopWorkers()

@@ -9,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
-	"github.com/cervane/cervane/internal/settlement/ledger/deferred"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -47,9 +46,6 @@ type preparedWrite struct {
 	err *pb.Error
 	// isNotDeferred is true only if no deferred obligation has the post's ID.
 	isNotDeferred bool
-	// stored may be the deferred obligation with that ID, as read when the ledger had storedCount deferred ones.
-	stored      *deferred.Obligation
-	storedCount int
 }
 
 // chunkPosition orders the chunks of an entry.

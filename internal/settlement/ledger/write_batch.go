@@ -3,10 +3,23 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// GetRequestOwner returns a nonzero hash of the participant whose writes request holds, or 0 for any other request.
+func GetRequestOwner(request machine.Request) uint64 {
+	if !wire.IsWriteBatch(request.Payload) {
+		return 0
+	}
+	actor := wire.NewWriteReader(request.Payload).Actor
+	if role, _ := actor.GetToken(); role != pb.ActorRole_ACTOR_ROLE_PARTICIPANT {
+		return 0
+	}
+	return compact.HashString(actor.Subject) | 1
+}
 
 // applyWriteBatch executes a gateway's batch in order. The response lists only
 // the results that say more than that the write was accepted.
@@ -25,7 +38,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	var refusal *pb.LedgerResult
 	for !reader.isFinished {
 		chunk := l.readChunk(&reader)
-		l.readRepeatedPosts(chunk.writes)
+		l.readDeferredAhead(chunk.writes)
 		l.runPrefetched(len(chunk.writes), func(first, end int) { l.startWrites(chunk, first, end) }, func(index int) {
 			result := refusal
 			if result == nil {
@@ -39,6 +52,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 			response.WriteCount++
 			l.submitFullBlock()
 		})
+		l.readAheadDebts = nil
 	}
 	l.setActor(wire.Actor{})
 	l.isActorDelegated = false

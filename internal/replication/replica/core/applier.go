@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -70,6 +71,8 @@ type ApplierConfig struct {
 	OnApplied    func(entry *machine.Entry)
 	OnLeadership func(isLeader bool)
 	OnSettings   func(settings *pb.GroupSettings) error
+	// GetTime reads a monotonic clock, by which a leader measures its commands. It may be nil.
+	GetTime func() time.Duration
 	// SnapshotBytes is the size of the entries after which a snapshot of a state
 	// of up to baseStateBytes is due. It is scaled with a larger state.
 	SnapshotBytes int64
@@ -198,6 +201,11 @@ func (a *Applier) applyEntry(task Task) ([][]byte, error) {
 	if version >= machine.VersionRetentionSkipsGaps {
 		horizonMS -= a.position.Gaps.History.advance(previousTimeMS, entry.TimeMS, logEntry.GetTimeMs()-horizonMS)
 		a.position.Gaps.IDs.advance(previousTimeMS, entry.TimeMS, a.position.Settings.GetIdRetentionMs())
+	}
+	if a.config.GetTime != nil && len(task.commands) > 0 {
+		timer := &applyTimer{getTime: a.config.GetTime, commands: task.commands, stepAt: a.config.GetTime()}
+		entry.OnStep = timer.finishStep
+		defer timer.finishEntry()
 	}
 	responses, err := a.runStateMachine(entry, horizonMS, skipped)
 	if err != nil {

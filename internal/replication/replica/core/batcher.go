@@ -31,7 +31,8 @@ const (
 	// overdue, which bounds the queue that a high-priority command waits in. That
 	// covers the burst after a failover, which a refusal would delay far longer. A
 	// lag that lasts for burstDuration is an overload, and is held to maxOverloadLag.
-	// Below minOverloadBytes the cause of a lag is a stall, and refusing would not help.
+	// If the unanswered commands are below minOverloadBytes and take under maxLag to
+	// apply, the cause of a lag is a stall, and refusing would not help.
 	maxLag           = time.Second
 	maxOverloadLag   = 250 * time.Millisecond
 	burstDuration    = 3 * time.Second
@@ -60,7 +61,7 @@ type batcher struct {
 	unproposed, proposed, released []*batch
 
 	lastSealedAt time.Duration
-	pendingBytes int
+	costs        applyCosts
 	// onTimeAt is the last time at which the lag was well below maxOverloadLag.
 	onTimeAt time.Duration
 	// throttledUntil is the end of the refusals that a slow follower has requested.
@@ -76,21 +77,21 @@ func (c *Core) Submit(now Instant, command Command) error {
 		return ErrNotLeader
 	}
 	b := &c.batcher
-	bytes := len(command.Request.Payload) + commandOverheadBytes
-	if b.pendingBytes+bytes > maxPendingBytes {
+	pendingBytes := b.costs.total.pendingBytes + command.countBytes()
+	if pendingBytes > maxPendingBytes {
 		return ErrOverloaded
 	}
 	switch {
 	case command.HighPriority:
-	case b.pendingBytes+bytes > maxNormalPendingBytes || c.isLagging():
+	case pendingBytes > maxNormalPendingBytes || c.isLagging() || c.exceedsShare(command.Owner):
 		return ErrOverloaded
 	case now.Monotonic < b.throttledUntil:
 		return ErrThrottled
 	}
 	open := c.getOpenBatch()
 	open.commands = append(open.commands, command)
-	open.bytes += bytes
-	b.pendingBytes += bytes
+	open.bytes += command.countBytes()
+	b.costs.addCommand(now.Monotonic, &command)
 	return nil
 }
 
@@ -99,7 +100,8 @@ func (c *Core) isLagging() bool {
 	if c.now.Monotonic-c.batcher.onTimeAt > burstDuration {
 		limit = maxOverloadLag
 	}
-	return c.batcher.pendingBytes > minOverloadBytes && c.getLag() > limit
+	total := &c.batcher.costs.total
+	return (total.pendingBytes > minOverloadBytes || total.exceedsBacklog(maxLag)) && c.getLag() > limit
 }
 
 func (c *Core) observeLag() {
@@ -220,7 +222,7 @@ func (c *Core) failCommands() {
 }
 
 func (c *Core) failBatch(failed *batch) {
-	c.batcher.pendingBytes -= failed.bytes
+	c.batcher.costs.removeCommands(c.now.Monotonic, failed.commands)
 	c.output.Tasks = append(c.output.Tasks, Task{kind: taskFail, commands: failed.commands})
 }
 

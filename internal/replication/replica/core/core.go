@@ -320,7 +320,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		TimeMs:              c.applied.TimeMS,
 		ClockErrorMs:        (now.Wall - c.getMedianWallTime()).Milliseconds(),
 		DelayNs:             int64(c.delayMeter.delay),
-		PendingBytes:        uint64(c.batcher.pendingBytes),
+		PendingBytes:        uint64(c.batcher.costs.total.pendingBytes),
 		Settings:            c.applied.Settings,
 		Version:             uint32(c.applied.Version),
 		DigestMismatchCount: c.digests.mismatchCount,

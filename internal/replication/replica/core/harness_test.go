@@ -22,6 +22,8 @@ const (
 	testBatchWindow     = 10 * time.Millisecond
 	// testStep is the time that a message, a write or a task takes.
 	testStep = time.Millisecond
+	// A request with costlyPayload takes costlyApplyTime more.
+	costlyPayload, costlyApplyTime = "costly", 100 * time.Millisecond
 )
 
 // appliedRequest is what a recordingMachine saw of one request.
@@ -39,10 +41,16 @@ type recordingMachine struct {
 	defect string
 	// stateBytes is the size of a snapshot.
 	stateBytes int
+	// busyUntil is the end of the last request with costlyPayload.
+	busyUntil time.Duration
 }
 
 func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
-	for _, request := range entry.Requests {
+	for index, request := range entry.Requests {
+		if string(request.Payload) == costlyPayload {
+			m.busyUntil = max(m.busyUntil, m.group.now) + costlyApplyTime
+		}
+		entry.FinishStep(index)
 		m.requests = append(m.requests, appliedRequest{string(request.Payload), entry.TimeMS, m.group.now})
 		history.Put([]byte("key"), []byte("value"+m.defect))
 	}
@@ -132,6 +140,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	m.applier, err = NewApplier(ApplierConfig{
 		StateMachine: m.state,
 		MaxVersion:   g.config.MaxVersion,
+		GetTime:      func() time.Duration { return max(g.now, m.state.busyUntil) },
 		OnLeadership: func(isLeader bool) { m.leadershipCalls = append(m.leadershipCalls, isLeader) },
 	}, m.store)
 	g.requireNoError(err)
@@ -189,7 +198,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	}
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)
 	m.pending.Tasks = append(m.pending.Tasks, output.Tasks...)
-	if !m.isApplyStalled {
+	if !m.isApplyStalled && g.now >= m.state.busyUntil {
 		tasks := m.takeAffordableTasks()
 		for _, task := range tasks {
 			complete, err := m.applier.Run(task)
@@ -234,7 +243,9 @@ func (m *testMember) takeAffordableTasks() (tasks []Task) {
 		if m.applyBytesPerStep > 0 {
 			m.applyCreditBytes -= len(task.entry.GetData())
 		}
-		tasks = append(tasks, task)
+		if tasks = append(tasks, task); bytes.Contains(task.entry.GetData(), []byte(costlyPayload)) {
+			break
+		}
 	}
 	return tasks
 }

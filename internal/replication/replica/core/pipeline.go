@@ -136,7 +136,7 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 	})
 	b := &c.batcher
 	for len(b.released) > 0 && b.released[0].position.index <= entries[len(entries)-1].GetIndex() {
-		b.pendingBytes -= popFront(&b.released).bytes
+		b.costs.removeCommands(now.Monotonic, popFront(&b.released).commands)
 	}
 	c.backlog.observeApplied(now.Monotonic, entries)
 	c.applied = applied

@@ -99,9 +99,15 @@ type Message struct {
 type Command struct {
 	Request      machine.Request
 	HighPriority bool
+	// Owner identifies the client whose share of the apply time the command uses. It is 0 without such a limit.
+	Owner uint64
 	// Done is called once, by the completion of a Task, if the command was admitted.
 	Done func(response []byte, err error)
+	// applyTime is set by the Applier.
+	applyTime time.Duration
 }
+
+func (c *Command) countBytes() int { return len(c.Request.Payload) + commandOverheadBytes }
 
 // ReadBarrier is called once, by the completion of a Task. If err is nil, the
 // state machine includes every command that was acknowledged before the barrier
