@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,39 +21,43 @@ type transfer struct {
 	participant string
 	role        pb.MoveRole
 	from, to    uint32
-	amount      int64
-	// shortfall is what the participant lacks on the ledger to before the round.
-	shortfall int64
+	// limit is the most that it has yet to move.
+	limit int64
+	// source and target are nil for the part of a provider or of a requested move.
+	source, target *ledgerAmount
 }
 
-// ledgerAmount is a member's spare cash or shortfall on one ledger.
+func (t *transfer) getAmount() int64 { return min(t.limit, t.source.amount, t.target.amount) }
+
+// ledgerAmount is a member's spare cash or shortfall on one ledger, less the planned swaps.
 type ledgerAmount struct {
 	ledger uint32
 	amount int64
+	// assigned is the part of amount that assignTransfers has given to transfers.
+	assigned int64
+	// shortfall is all that the member lacks on the ledger before the round.
+	shortfall int64
 }
 
-// memberNeeds is what one member's positions imply.
+func (a *ledgerAmount) getUnassigned() int64 { return a.amount - a.assigned }
+
+// subtractAmount takes the amount of a transfer from the assigned part first.
+func (a *ledgerAmount) subtractAmount(amount int64) {
+	a.amount, a.assigned = a.amount-amount, max(a.assigned-amount, 0)
+}
+
+// memberNeeds is what one member's positions imply. Each list has the largest amount first, so that the transfers are few.
 type memberNeeds struct {
 	name string
-	// spare is the cash beyond the debts of its ledger.
-	spare []ledgerAmount
-	// netShortfalls remain even if every debtor pays. grossShortfalls are the further debts, which receipts would cover,
-	// but which may be what those receipts wait for.
-	netShortfalls, grossShortfalls []ledgerAmount
-	// shortfalls has the sums of both.
-	shortfalls []ledgerAmount
+	// spare has the cash beyond the debts of its ledger, which may be 0, for each position.
+	spare []*ledgerAmount
+	// shortfalls has those that remain even if every debtor pays, and then the further debts, which receipts would
+	// cover, but which may be what those receipts wait for.
+	shortfalls [2][]*ledgerAmount
 }
 
-func appendPositive(list []ledgerAmount, ledger uint32, amount int64) []ledgerAmount {
-	if amount <= 0 {
-		return list
-	}
-	return append(list, ledgerAmount{ledger, amount})
-}
-
-// listTransfers returns the members' transfers, those for net shortfalls first.
-func listTransfers(book Book, coversGross bool) (transfers []*transfer) {
-	var members []*memberNeeds
+// listMembers omits the second kind of shortfalls unless coversGross is true.
+func listMembers(book Book, coversGross bool) (members []*memberNeeds) {
 	byName := map[string]*memberNeeds{}
 	for _, ledger := range slices.Sorted(maps.Keys(book)) {
 		for _, position := range book[ledger].Positions {
@@ -64,41 +67,54 @@ func listTransfers(book Book, coversGross bool) (transfers []*transfer) {
 				members, byName[member.name] = append(members, member), member
 			}
 			shortfall := position.Payable - position.Funds
-			member.spare = appendPositive(member.spare, ledger, -shortfall)
-			member.shortfalls = appendPositive(member.shortfalls, ledger, shortfall)
-			member.netShortfalls = appendPositive(member.netShortfalls, ledger, max(shortfall, 0)-position.Receivable)
-			member.grossShortfalls = appendPositive(member.grossShortfalls, ledger, min(shortfall, position.Receivable))
+			member.spare = append(member.spare, &ledgerAmount{ledger: ledger, amount: max(-shortfall, 0)})
+			for kind, amount := range [...]int64{max(shortfall, 0) - position.Receivable, min(shortfall, position.Receivable)} {
+				if amount > 0 && (kind == 0 || coversGross) {
+					member.shortfalls[kind] = append(member.shortfalls[kind], &ledgerAmount{ledger: ledger, amount: amount, shortfall: shortfall})
+				}
+			}
 		}
 	}
 	for _, member := range members {
-		transfers = member.coverShortfalls(transfers, member.netShortfalls)
+		for _, list := range [...][]*ledgerAmount{member.spare, member.shortfalls[0], member.shortfalls[1]} {
+			slices.SortStableFunc(list, func(left, right *ledgerAmount) int { return cmp.Compare(right.amount, left.amount) })
+		}
 	}
-	for _, member := range members {
-		if coversGross {
-			transfers = member.coverShortfalls(transfers, member.grossShortfalls)
+	return members
+}
+
+// listTransfers returns a transfer for each pair of a member's spare cash and shortfall, those for net shortfalls first.
+// It omits a pair for which getLimit is 0.
+func listTransfers(members []*memberNeeds, getLimit func(source, target *ledgerAmount) int64) (transfers []*transfer) {
+	for kind := range len(memberNeeds{}.shortfalls) {
+		for _, member := range members {
+			for _, target := range member.shortfalls[kind] {
+				for _, source := range member.spare {
+					if limit := getLimit(source, target); limit > 0 {
+						transfers = append(transfers, &transfer{member.name, pb.MoveRole_MOVE_ROLE_AUTOMATIC, source.ledger, target.ledger, limit, source, target})
+					}
+				}
+			}
 		}
 	}
 	return transfers
 }
 
-// coverShortfalls spends the member's spare cash, the largest amounts first so that the transfers are few.
-func (m *memberNeeds) coverShortfalls(transfers []*transfer, shortfalls []ledgerAmount) []*transfer {
-	compareDescending := func(left, right ledgerAmount) int { return cmp.Compare(right.amount, left.amount) }
-	slices.SortStableFunc(m.spare, compareDescending)
-	slices.SortStableFunc(shortfalls, compareDescending)
-	for len(m.spare) > 0 && len(shortfalls) > 0 {
-		source, target := &m.spare[0], &shortfalls[0]
-		amount := min(source.amount, target.amount, swap.MaxAmount)
-		total := m.shortfalls[slices.IndexFunc(m.shortfalls, func(item ledgerAmount) bool { return item.ledger == target.ledger })]
-		transfers = append(transfers, &transfer{m.name, pb.MoveRole_MOVE_ROLE_AUTOMATIC, source.ledger, target.ledger, amount, total.amount})
-		if source.amount -= amount; source.amount == 0 {
-			m.spare = m.spare[1:]
-		}
-		if target.amount -= amount; target.amount == 0 {
-			shortfalls = shortfalls[1:]
-		}
-	}
-	return transfers
+// assignTransfers divides each member's spare cash among its shortfalls.
+func assignTransfers(members []*memberNeeds) []*transfer {
+	return listTransfers(members, func(source, target *ledgerAmount) int64 {
+		amount := min(source.getUnassigned(), target.getUnassigned())
+		source.assigned, target.assigned = source.assigned+amount, target.assigned+amount
+		return amount
+	})
+}
+
+// listAlternatives ends the assignments, and returns every transfer that the remaining cash allows. Those compete for it.
+func listAlternatives(members []*memberNeeds) []*transfer {
+	return listTransfers(members, func(source, target *ledgerAmount) int64 {
+		source.assigned = 0
+		return min(source.amount, target.amount)
+	})
 }
 
 // MayChange reports whether a member's needs may yet change without a new write: an open leg holds cash, or cash that

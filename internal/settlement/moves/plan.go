@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -29,7 +30,9 @@ type route [2]uint32
 type planner struct {
 	ledgers []uint32
 	// queues has the unfinished transfers of each route, in order of priority.
-	queues    map[route][]*transfer
+	queues map[route][]*transfer
+	// postponed has the transfers that have left their queues until the next length of paths.
+	postponed []*transfer
 	providers providerPool
 	swaps     []*pb.CycleSubmission
 	// skipsSmall is true after fullRoundCount rounds.
@@ -38,27 +41,34 @@ type planner struct {
 
 // PlanDayMoves returns swaps, without IDs, that the book's funds cover all at once.
 func PlanDayMoves(book Book) []*pb.CycleSubmission {
-	return planMoves(book, listTransfers(book, true), false)
+	return planMoves(book, true, false)
 }
 
 // PlanCloseMoves is PlanDayMoves for the next round of a close.
 func PlanCloseMoves(book Book, completedRoundCount int) []*pb.CycleSubmission {
 	if completedRoundCount < netRoundCount {
-		if swaps := planMoves(book, listTransfers(book, false), false); len(swaps) > 0 {
+		if swaps := planMoves(book, false, false); len(swaps) > 0 {
 			return swaps
 		}
 	}
-	return planMoves(book, listTransfers(book, true), completedRoundCount >= fullRoundCount)
+	return planMoves(book, true, completedRoundCount >= fullRoundCount)
 }
 
-func planMoves(book Book, transfers []*transfer, skipsSmall bool) []*pb.CycleSubmission {
-	p := &planner{ledgers: slices.Sorted(maps.Keys(book)), queues: map[route][]*transfer{}, skipsSmall: skipsSmall}
-	p.providers = newProviderPool(book, transfers)
-	for _, added := range transfers {
-		p.queues[route{added.from, added.to}] = append(p.queues[route{added.from, added.to}], added)
-	}
+func planMoves(book Book, coversGross, skipsSmall bool) []*pb.CycleSubmission {
+	members := listMembers(book, coversGross)
+	p := &planner{ledgers: slices.Sorted(maps.Keys(book)), providers: newProviderPool(book, members), skipsSmall: skipsSmall}
+	p.addSwaps(assignTransfers(members))
+	// The cash of a transfer that no ring or provider serves is free for the member's other shortfalls, and for its offer.
+	p.addSwaps(listAlternatives(members))
+	return p.swaps
+}
+
+func (p *planner) addSwaps(transfers []*transfer) {
+	p.queues, p.postponed = map[route][]*transfer{}, transfers
+	clear(p.providers.offers)
 	// Short rings come first, because they take the fewest legs.
 	for maxLength := swap.MinHops; maxLength <= swap.MaxHops; maxLength++ {
+		p.queuePostponed()
 		for _, ledger := range p.ledgers {
 			for path := p.findPath(ledger, ledger, maxLength); path != nil; path = p.findPath(ledger, ledger, maxLength) {
 				for p.addSwap(path) {
@@ -68,11 +78,12 @@ func planMoves(book Book, transfers []*transfer, skipsSmall bool) []*pb.CycleSub
 	}
 	// A provider serves every transfer of a path with one payment, so long paths come first.
 	for length := swap.MaxHops - 1; length >= 1; length-- {
+		p.queuePostponed()
 		for _, from := range p.ledgers {
 			for _, to := range p.ledgers {
-				for from != to && p.providers.findProvider(from, to, nil) != nil {
+				for from != to {
 					path := p.findPath(from, to, length)
-					if len(path) != length+1 {
+					if len(path) != length+1 || p.providers.findProvider(from, to, nil) == nil {
 						break
 					}
 					for p.addSwap(path) {
@@ -81,7 +92,13 @@ func planMoves(book Book, transfers []*transfer, skipsSmall bool) []*pb.CycleSub
 			}
 		}
 	}
-	return p.swaps
+}
+
+func (p *planner) queuePostponed() {
+	for _, added := range p.postponed {
+		p.queues[route{added.from, added.to}] = append(p.queues[route{added.from, added.to}], added)
+	}
+	p.postponed = nil
 }
 
 // findPath returns the ledgers of a shortest chain of at most maxLength routes with transfers, from and to included, or nil.
@@ -106,54 +123,66 @@ func (p *planner) findPath(from, to uint32, maxLength int) []uint32 {
 }
 
 // addSwap takes the first transfer of each route of path, and a provider unless path is a ring. It returns false if one
-// of them is used up. Otherwise it finishes or drops a transfer, or uses up a provider.
+// of them is used up. Otherwise it drops or postpones a transfer, or moves the most that one of them allows.
 func (p *planner) addSwap(path []uint32) bool {
-	var ring []*transfer
+	var members []*transfer
 	for index := range len(path) - 1 {
-		key := route{path[index], path[index+1]}
-		queue := p.queues[key]
+		queue := p.queues[route{path[index], path[index+1]}]
 		if len(queue) == 0 {
 			return false
 		}
 		// The payers of a swap are distinct.
-		selected := slices.IndexFunc(queue, func(candidate *transfer) bool { return !hasParticipant(ring, candidate.participant) })
+		selected := slices.IndexFunc(queue, func(candidate *transfer) bool { return !hasParticipant(members, candidate.participant) })
 		if selected < 0 {
-			p.queues[key] = queue[1:]
+			p.postponeTransfer(queue[0])
 			return true
 		}
-		queue[0], queue[selected] = queue[selected], queue[0]
-		ring = append(ring, queue[0])
+		if queue[0], queue[selected] = queue[selected], queue[0]; queue[0].getAmount() == 0 {
+			p.dropTransfer(queue[0])
+			return true
+		}
+		members = append(members, queue[0])
 	}
-	from, to, members := path[0], path[len(path)-1], ring
-	var provider *pb.Provider
+	smallest := slices.MinFunc(members, func(left, right *transfer) int { return cmp.Compare(left.getAmount(), right.getAmount()) })
+	from, to, ring, amount := path[0], path[len(path)-1], members, min(smallest.getAmount(), swap.MaxAmount)
+	var closing *provider
 	if from != to {
-		if provider = p.providers.findProvider(from, to, ring); provider == nil {
-			if p.providers.findProvider(from, to, nil) == nil {
-				return false
+		if closing = p.providers.findProvider(from, to, members); closing == nil {
+			// Any provider that is left is a member of the ring.
+			if closing = p.providers.findProvider(from, to, nil); closing != nil {
+				p.postponeTransfer(members[slices.IndexFunc(members, func(member *transfer) bool { return member.participant == closing.name })])
 			}
-			// The only provider is a member of the ring.
-			index := slices.IndexFunc(ring, func(member *transfer) bool { return p.providers[to][member.participant] != nil })
-			p.dropTransfer(ring[index])
-			return true
+			return closing != nil
 		}
-		ring = append(ring, &transfer{provider.Participant, pb.MoveRole_MOVE_ROLE_PROVIDER, to, from, provider.Available, 0})
+		ring, amount = append(ring, newProviderTransfer(closing.name, from, to)), min(amount, closing.getAvailable())
 	}
-	amount := swap.MaxAmount
-	for _, part := range ring {
-		amount = min(amount, part.amount)
+	if p.skipsSmall && !slices.ContainsFunc(members, func(member *transfer) bool { return amount >= member.target.shortfall/maxShortfallRatio }) {
+		p.dropTransfer(smallest)
+		return true
 	}
 	for _, member := range members {
-		if member.amount -= amount; member.amount == 0 {
-			p.dropTransfer(member)
+		member.limit -= amount
+		member.source.subtractAmount(amount)
+		member.target.subtractAmount(amount)
+	}
+	if closing != nil {
+		if closing.unused -= amount; closing.spare != nil {
+			closing.spare.amount -= amount
 		}
 	}
-	if provider != nil {
-		provider.Available -= amount
-	}
-	if !p.skipsSmall || slices.ContainsFunc(members, func(member *transfer) bool { return amount >= member.shortfall/maxShortfallRatio }) {
-		p.swaps = append(p.swaps, buildSwap(ring, amount))
-	}
+	p.swaps = append(p.swaps, buildSwap(ring, amount))
 	return true
+}
+
+// newProviderTransfer returns the part that closes a path between the ledgers from and to.
+func newProviderTransfer(name string, from, to uint32) *transfer {
+	return &transfer{participant: name, role: pb.MoveRole_MOVE_ROLE_PROVIDER, from: to, to: from}
+}
+
+// postponeTransfer takes the first transfer of its queue.
+func (p *planner) postponeTransfer(first *transfer) {
+	p.dropTransfer(first)
+	p.postponed = append(p.postponed, first)
 }
 
 // dropTransfer takes the first transfer of its queue.
@@ -182,10 +211,10 @@ func PlanRequestedMove(book Book, request *pb.MoveFundsRequest, operator string)
 	from, to := request.FromLedger, request.ToLedger
 	ring := []*transfer{{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to}}
 	name := absentProvider
-	if provider := newProviderPool(book, nil).findProvider(from, to, ring); provider.GetAvailable() >= request.Amount {
-		name = provider.Participant
+	if found := newProviderPool(book, nil).findProvider(from, to, ring); found != nil && found.getAvailable() >= request.Amount {
+		name = found.name
 	}
-	submission := buildSwap(append(ring, &transfer{participant: name, role: pb.MoveRole_MOVE_ROLE_PROVIDER, from: to, to: from}), request.Amount)
+	submission := buildSwap(append(ring, newProviderTransfer(name, from, to)), request.Amount)
 	for _, leg := range submission.Legs {
 		leg.GetPurpose().Operator = strings.ToValidUTF8(operator[:min(len(operator), swap.MaxPurposeOperatorBytes)], "")
 	}

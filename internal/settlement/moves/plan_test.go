@@ -121,3 +121,100 @@ func TestPlanIsFundedAndNeeded(t *testing.T) {
 		}
 	})
 }
+
+func TestUnservedNeedLeavesItsCashToTheOthers(t *testing.T) {
+	t.Parallel()
+	unservedLedger, providersOwnNeed, ringBehindLargerNeed := newBook(3, 1000), newBook(2, 1000), newBook(3, 0)
+	unservedLedger[3].Providers = nil
+	addNeed(unservedLedger, "alice", 1, 3, 100)
+	unservedLedger[2].Positions = []*pb.CashPosition{{Participant: "alice", Payable: 50}}
+
+	addNeed(providersOwnNeed, "bank", 2, 1, 1000)
+	providersOwnNeed[3] = &pb.LiquidityResult{Positions: providersOwnNeed[1].Positions}
+	providersOwnNeed[1].Positions = nil
+	addNeed(providersOwnNeed, "alice", 1, 2, 50)
+
+	addNeed(ringBehindLargerNeed, "alice", 1, 3, 100)
+	addNeed(ringBehindLargerNeed, "bob", 2, 1, 50)
+	ringBehindLargerNeed[2].Positions = append(ringBehindLargerNeed[2].Positions, &pb.CashPosition{Participant: "alice", Payable: 50})
+	for _, test := range []struct {
+		book     moves.Book
+		expected string
+	}{{unservedLedger, "50 bank@2 alice@1"}, {providersOwnNeed, "50 bank@2 alice@1"}, {ringBehindLargerNeed, "50 bob@2 alice@1"}} {
+		if actual := describeSwaps(moves.PlanDayMoves(test.book)); !slices.Equal(actual, []string{test.expected}) {
+			t.Errorf("book=%v gives swaps=%q, expected %q", test.book, actual, test.expected)
+		}
+	}
+}
+
+func TestSkippedSwapLeavesTheProviderToOthers(t *testing.T) {
+	t.Parallel()
+	book := newBook(2, 10)
+	addNeed(book, "alice", 1, 2, 10)
+	addNeed(book, "bob", 1, 2, 5)
+	book[2].Positions[0].Payable = 1_000_000
+	if actual := describeSwaps(moves.PlanCloseMoves(book, 20)); !slices.Equal(actual, []string{"5 bank@2 bob@1"}) {
+		t.Errorf("swaps=%q, expected that of bob", actual)
+	}
+}
+
+// After the plan, no provider could move a member's spare cash to one of its shortfalls.
+func TestPlanLeavesNoServableNeed(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		names, amounts, book := []string{"a", "b", "c", "d"}, rapid.Int64Range(0, 20), moves.Book{}
+		// surpluses is negative for a shortfall.
+		surpluses, offers := map[account]int64{}, map[account]int64{}
+		for ledger := range rapid.Uint32Range(2, 5).Draw(t, "ledger_count") {
+			source := &pb.LiquidityResult{}
+			book[ledger+1] = source
+			for _, name := range names {
+				position := &pb.CashPosition{Participant: name, Funds: amounts.Draw(t, "funds"), Payable: amounts.Draw(t, "payable")}
+				source.Positions, surpluses[account{name, ledger + 1}] = append(source.Positions, position), position.Funds-position.Payable
+				if rapid.Bool().Draw(t, "is_provider") {
+					offers[account{name, ledger + 1}] = min(amounts.Draw(t, "limit"), position.Funds)
+					source.Providers = append(source.Providers, &pb.Provider{Participant: name, Available: offers[account{name, ledger + 1}]})
+				}
+			}
+		}
+		for _, submission := range moves.PlanDayMoves(book) {
+			for _, leg := range submission.Legs {
+				payer := account{leg.Payer, leg.Ledger}
+				if surpluses[payer] -= submission.Amount; leg.GetPurpose().PayerRole == pb.MoveRole_MOVE_ROLE_PROVIDER {
+					offers[payer] -= submission.Amount
+				}
+				if leg.GetPurpose().PayeeRole != pb.MoveRole_MOVE_ROLE_PROVIDER {
+					surpluses[account{leg.Payee, leg.Ledger}] += submission.Amount
+				}
+				if surpluses[payer] < 0 || offers[payer] < 0 {
+					t.Fatalf("leg={%v} exceeds the spare cash or the offer of its payer", leg)
+				}
+			}
+		}
+		for source, spare := range surpluses {
+			for provider, offer := range offers {
+				_, acceptsSource := offers[account{provider.participant, source.ledger}]
+				shortfall := -surpluses[account{source.participant, provider.ledger}]
+				if acceptsSource && provider.participant != source.participant && min(spare, shortfall, offer, surpluses[provider]) > 0 {
+					t.Fatalf("provider=%v could still move the cash of source=%v", provider, source)
+				}
+			}
+		}
+	})
+}
+
+// A scan of the providers for each swap would take hours.
+func TestPlanWithManyProviders(t *testing.T) {
+	t.Parallel()
+	const memberCount = 100_000
+	book := moves.Book{1: {}, 2: {}}
+	for index := range memberCount {
+		addNeed(book, fmt.Sprint("member-", index), 1, 2, 10)
+		for _, source := range book {
+			source.Providers = append(source.Providers, &pb.Provider{Participant: fmt.Sprint("bank-", index), Available: 10})
+		}
+	}
+	if swaps := moves.PlanDayMoves(book); len(swaps) != memberCount {
+		t.Fatalf("the plan has %d swaps, expected %d", len(swaps), memberCount)
+	}
+}
