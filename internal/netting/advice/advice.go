@@ -24,6 +24,8 @@ type Request struct {
 	Participant int32
 	// Funds holds its exact free funds, and EscrowCaps has 0 where it has no cap.
 	Funds, EscrowCaps []int64
+	// UnfilledReserves, which may be nil, holds what a deposit adds to the cash reserve before cycles can take any of it.
+	UnfilledReserves map[graph.Ledger]int64
 	// CycleLedgers holds the ledgers that may share a cycle with each ledger.
 	CycleLedgers []graph.LedgerSet
 }
@@ -114,6 +116,7 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	for _, option := range options {
 		option.Cleared = option.roundAmount(quotes.getQuote(option.Deposit))
 		option.Estimated = max(option.roundAmount(option.Estimated), option.Cleared)
+		option.Deposit += min(request.UnfilledReserves[account.Ledger], maxSum)
 		result.Options = append(result.Options, option)
 	}
 }

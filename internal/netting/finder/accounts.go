@@ -86,6 +86,11 @@ func (r *accountRecord) getFunds(escrowCap int64) int64 {
 	return max(r.free, 0)
 }
 
+// getUnfilledReserve returns what account must receive before its funds rise above 0.
+func (f *Finder) getUnfilledReserve(account graph.Account) int64 {
+	return min(max(-f.getAccount(account).free, 0), f.getLimits(account).cashReserve)
+}
+
 // getCash returns what any new cycle may take from account.
 func (f *Finder) getCash(account graph.Account) int64 {
 	if f.getAccount(account).hasLimits && f.accounts.limits[account].dust.LimitCash(f.getDustFunds(account)) == 0 {

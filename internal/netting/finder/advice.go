@@ -114,13 +114,14 @@ func (c *Copier) copyAccount(account graph.Account) {
 
 // BuildAdviceRequest returns the present state of a participant, or nil if the view does not hold it.
 func (f *Finder) BuildAdviceRequest(name string) *advice.Request {
-	request := &advice.Request{Participant: f.findParticipant(name)}
+	request := &advice.Request{Participant: f.findParticipant(name), UnfilledReserves: map[graph.Ledger]int64{}}
 	if request.Participant == compact.None {
 		return nil
 	}
 	for ledger := range graph.Ledger(len(f.ledgers)) {
 		account := graph.Account{Participant: request.Participant, Ledger: ledger}
 		request.Funds = append(request.Funds, f.getAccount(account).getFunds(0))
+		request.UnfilledReserves[ledger] = f.getUnfilledReserve(account)
 		request.EscrowCaps = append(request.EscrowCaps, f.getLimits(account).escrowCap)
 		request.CycleLedgers = append(request.CycleLedgers, f.ledgers[ledger].sameCurrency)
 	}

@@ -3,6 +3,7 @@ package finder_test
 import (
 	"testing"
 
+	"github.com/cervane/cervane/internal/netting/advice"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -28,5 +29,21 @@ func TestCyclesLeaveTheCashReserveAndFollowItsRelease(t *testing.T) {
 		if f.refusedCount != 0 {
 			t.Errorf("isRestarted=%t: refusedCount=%d, expected 0", isRestarted, f.refusedCount)
 		}
+	}
+}
+
+func TestAdviceAndShortfallFillTheCashReserve(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newConfig())
+	f.reserveCash(1, "alice", 1000)
+	id := f.postObligation(1, "alice", "bob", 500)
+	f.postFunded(2, "bob", "alice", 500)
+	expected := advice.Option{Ledger: 0, Deposit: 1500, Cleared: 500, Estimated: 500}
+	f.expectOptions("alice", expected)
+	if shortfall := f.explainObligation(1, id).Shortfall; shortfall != expected.Deposit {
+		t.Errorf("the explanation has shortfall=%d, expected %d", shortfall, expected.Deposit)
+	}
+	if cleared := f.followOption("alice", expected); cleared != expected.Cleared {
+		t.Errorf("the deposit has cleared %d, expected %d", cleared, expected.Cleared)
 	}
 }

@@ -112,7 +112,7 @@ func (f *Finder) addShortfalls(result *pb.ObligationExplanation, route *Route) {
 		funds := record.getFunds(0)
 		explained.MayLackFunds = !record.coversDebts(funds) && roundFundsDown(funds, 0, exposedBitCount) < leastDebt
 		if f.lacksFunds(hop.getPayer(), leastDebt) || funds < f.getVisibleAmount(route, hop, advice.RoundDown) {
-			explained.Shortfall = max(f.getVisibleAmount(route, hop, advice.RoundUp)-funds, 0)
+			explained.Shortfall = max(f.getVisibleAmount(route, hop, advice.RoundUp)-funds, 0) + f.getUnfilledReserve(hop.getPayer())
 		}
 		if explained.Payer == result.BlockingParticipant {
 			result.Shortfall = explained.Shortfall

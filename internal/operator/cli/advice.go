@@ -55,6 +55,12 @@ func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
 		writeCells(writer, needed.Ledger, s.getCurrency(needed.Ledger), s.formatAmount(needed.Ledger, needed.Due),
 			s.formatAmount(needed.Ledger, needed.Deposit), s.formatAmount(needed.Ledger, needed.Deposit-needed.Movable))
 	}
+	for _, needed := range advice.DueDeposits {
+		if needed.Trades > 0 {
+			fmt.Fprintf(writer, "On ledger %d, the deposit also covers %s of matched trades, which may take it first.\n",
+				needed.Ledger, s.formatAmount(needed.Ledger, needed.Trades))
+		}
+	}
 	if ageSeconds := advice.AgeMs / 1000; ageSeconds > 0 {
 		fmt.Fprintf(writer, "\nThis reflects the debts of %d s ago.\n", ageSeconds)
 	}

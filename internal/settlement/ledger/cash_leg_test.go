@@ -126,6 +126,38 @@ func TestPositionsCountOnlyPayableDebts(t *testing.T) {
 	}
 }
 
+func TestPositionHasTheSpareCashOrTheShortfall(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		funds, reserve, escrowCap int64
+		isForClose, isSelfLocking bool
+		expectedSurplus           int64
+	}{
+		"cap below the debts":         {funds: 500, escrowCap: 10, expectedSurplus: 10},
+		"cap and a shortfall":         {funds: 70, escrowCap: 10, expectedSurplus: -30},
+		"unfilled reserve":            {funds: 70, reserve: 1000, expectedSurplus: -1030},
+		"reserve that a close spends": {funds: 70, reserve: 1000, isForClose: true, expectedSurplus: -30},
+		"funded without a mandate":    {funds: 130, isForClose: true, isSelfLocking: true, expectedSurplus: 30},
+		"unfunded without a mandate":  {funds: 70, isForClose: true, isSelfLocking: true},
+	} {
+		f := newFixture(t)
+		f.depositFunds("alice", test.funds)
+		f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 100})
+		f.changeMoveSettings("alice", &pb.AccountSettings{AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS), CashReserve: &test.reserve})
+		f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "controls", Participant: "alice", EscrowCap: &test.escrowCap, SelfLocking: &test.isSelfLocking})
+		query, surplus := &pb.LiquidityQuery{ListsPositions: true}, int64(0)
+		if test.isForClose {
+			query.CloseDate = 1
+		}
+		for _, position := range f.readLiquidity(query).Positions {
+			surplus += position.Funds - position.Payable
+		}
+		if surplus != test.expectedSurplus {
+			t.Errorf("%s: funds - payable = %d, expected %d", name, surplus, test.expectedSurplus)
+		}
+	}
+}
+
 func TestVersion6HasNoCashLegs(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixtureInVersion(t, machine.VersionCashLegs-1)

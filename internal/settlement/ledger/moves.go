@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
+	"github.com/cervane/cervane/internal/settlement/moves"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -150,36 +151,40 @@ func (l *Ledger) readLiquidity(query *pb.LiquidityQuery, result *pb.LedgerQueryR
 	}
 }
 
-// listCashPositions omits an account that has neither funds nor debts to pay.
+// listCashPositions omits an account that has neither cash nor debts.
 func (s *openState) listCashPositions(query *pb.LiquidityQuery, pacer scanPacer) (positions []*pb.CashPosition, err error) {
 	type accountSums struct {
-		funds, payable, receivable int64
-		paysDebts                  bool
+		moves.Account
+		isSuspended, hasPayments bool
 	}
 	sums, isForClose := make([]accountSums, s.accounts.GetCount()), query.CloseDate != 0
 	for number, source := range s.accounts.ListAccounts() {
-		sums[number].funds = source.GetLegFunds(s.accounts.GetSettings(number))
-		// A close pays no debt of a participant without a mandate.
-		sums[number].paysDebts = sums[number].funds >= 0 && (!isForClose || !source.IsSelfLocking())
+		sums[number] = accountSums{
+			Account: moves.Account{
+				FreeFunds: source.GetFreeFunds(), CashReserve: s.accounts.GetSettings(number).GetCashReserve(),
+				MaxLegAmount: source.GetUnusedEscrowCap(), SpendsReserve: true,
+			},
+			isSuspended: source.IsSuspended(), hasPayments: !isForClose || isPayableBy(source),
+		}
 	}
 	for source := range s.obligations.ListFrom(0, debts.Filter{}) {
 		if err := pacer.admitStep(); err != nil {
 			return nil, err
 		}
-		if query.MaxSequence != 0 && source.GetSequence() > query.MaxSequence {
-			break
-		}
 		debtor, creditor, amount := &sums[source.GetDebtor()], &sums[source.GetCreditor()], source.GetNettableAmount()
-		if debtor.paysDebts && creditor.funds >= 0 &&
-			(!isForClose || source.GetAttributes(s.obligations.GetText(source)).ValueDate <= query.CloseDate) {
-			debtor.payable, creditor.receivable = min(debtor.payable+amount, swap.Supply), min(creditor.receivable+amount, swap.Supply)
+		if amount == 0 || debtor.isSuspended || creditor.isSuspended ||
+			isForClose && source.GetAttributes(s.obligations.GetText(source)).ValueDate > query.CloseDate {
+			continue
+		}
+		debtor.Due = moves.AddAmount(debtor.Due, amount)
+		if debtor.hasPayments && (query.MaxSequence == 0 || source.GetSequence() <= query.MaxSequence) {
+			debtor.Payable, creditor.Receivable = moves.AddAmount(debtor.Payable, amount), moves.AddAmount(creditor.Receivable, amount)
+			debtor.SpendsReserve = debtor.SpendsReserve && (isForClose || source.IsUrgent())
 		}
 	}
 	for index, sum := range sums {
-		if number := int32(index); max(sum.funds, sum.payable) > 0 && isMovedAutomatically(s.accounts.GetSettings(number), isForClose) {
-			positions = append(positions, &pb.CashPosition{
-				Participant: s.accounts.GetName(number), Funds: sum.funds, Payable: sum.payable, Receivable: sum.receivable,
-			})
+		if number := int32(index); !sum.isSuspended && max(sum.FreeFunds, sum.Due) > 0 && isMovedAutomatically(s.accounts.GetSettings(number), isForClose) {
+			positions = append(positions, sum.BuildPosition(s.accounts.GetName(number)))
 		}
 	}
 	return positions, nil

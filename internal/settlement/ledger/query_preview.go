@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/moves"
 	"github.com/cervane/cervane/internal/settlement/preview"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -30,7 +31,7 @@ func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQuer
 		if mayMoveCash && state.accounts.GetCount() <= preview.MaxRemainderAccounts {
 			accounts = state.listPreviewAccounts(excluded, providerUses)
 		}
-		if err := state.loadPreview(book, excluded, message.Paused, history); err != nil {
+		if err := state.loadPreview(book, accounts, excluded, message.Paused, history); err != nil {
 			return err
 		}
 		if err := book.PayDebts(func() error { return machine.AdmitScan(history) }); err != nil {
@@ -63,8 +64,10 @@ func (s *openState) listPreviewAccounts(excluded int32, providerUses map[int32]p
 	return listed
 }
 
-// loadPreview releases the views. excluded may be compact.None.
-func (s *openState) loadPreview(book *preview.Book, excluded int32, isPaused bool, history machine.HistoryReader) error {
+// loadPreview releases the views, and completes listed, which may be nil. excluded may be compact.None.
+func (s *openState) loadPreview(
+	book *preview.Book, listed []*pb.PreviewAccount, excluded int32, isPaused bool, history machine.HistoryReader,
+) error {
 	defer s.releaseViews()
 	var payers, payees clearing.AccountSet
 	for number, account := range s.accounts.ListAccounts() {
@@ -87,6 +90,9 @@ func (s *openState) loadPreview(book *preview.Book, excluded int32, isPaused boo
 			book.AddDebt(debt)
 		default:
 			book.AddBlockedDebt(debt)
+			if listed != nil && source.IsEligible() && payees.HasAccount(debt.Creditor) {
+				listed[debt.Debtor].SelfPaidAmount = moves.AddAmount(listed[debt.Debtor].SelfPaidAmount, debt.Amount)
+			}
 		}
 	}
 	return nil

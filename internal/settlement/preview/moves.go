@@ -5,7 +5,6 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/moves"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -63,16 +62,18 @@ func (b *movingBook) describeLiquidity() *pb.LiquidityResult {
 	payables, receivables := make([]int64, len(b.accounts)), make([]int64, len(b.accounts))
 	for debtor, owed := range b.Debts {
 		for _, debt := range owed {
-			payables[debtor] = min(payables[debtor]+debt.Amount, swap.Supply)
-			receivables[debt.Creditor] = min(receivables[debt.Creditor]+debt.Amount, swap.Supply)
+			payables[debtor] = moves.AddAmount(payables[debtor], debt.Amount)
+			receivables[debt.Creditor] = moves.AddAmount(receivables[debt.Creditor], debt.Amount)
 		}
 	}
 	liquidity := &pb.LiquidityResult{}
 	for number, account := range b.accounts {
 		name, funds := account.Shortfall.Participant, max(min(b.Funds[number]-account.CashReserve, account.MaxLegAmount), 0)
-		if account.MovesAutomatically && max(funds, payables[number]) > 0 {
-			liquidity.Positions = append(liquidity.Positions,
-				&pb.CashPosition{Participant: name, Funds: funds, Payable: payables[number], Receivable: receivables[number]})
+		if due := moves.AddAmount(payables[number], account.SelfPaidAmount); account.MovesAutomatically && max(b.Funds[number], due) > 0 {
+			liquidity.Positions = append(liquidity.Positions, moves.Account{
+				FreeFunds: b.Funds[number], CashReserve: account.CashReserve, MaxLegAmount: account.MaxLegAmount,
+				Due: due, Payable: payables[number], Receivable: receivables[number], SpendsReserve: true,
+			}.BuildPosition(name))
 		}
 		if account.UnusedProviderLimit != nil {
 			liquidity.Providers = append(liquidity.Providers, &pb.Provider{Participant: name, Available: max(min(funds, *account.UnusedProviderLimit), 0)})

@@ -7,13 +7,18 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/moves"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+const tradePageSize = 5000
 
 // ledgerNeed is a participant's position on one ledger. Its deposit may be 0 or less.
 type ledgerNeed struct {
 	*pb.DueDeposit
 	currency string
+	// trades has, by ledger, what the participant owes for the matched and due trades that this ledger keeps.
+	trades map[uint32]int64
 	// liquidity has the providers and the participant's position, or is nil if the account takes part in no automatic move.
 	liquidity *pb.LiquidityResult
 }
@@ -32,7 +37,10 @@ func (s *Service) listDueDeposits(ctx context.Context, participant string) (depo
 	page, err := paging.ReadAllSources(ctx, sources, true)
 	receipts := sumMoveReceipts(page.Items, participant)
 	for _, need := range page.Items {
-		if need.Due > 0 && need.Deposit > 0 {
+		for _, keeper := range page.Items {
+			need.Trades = moves.AddAmount(need.Trades, keeper.trades[need.Ledger])
+		}
+		if need.Deposit = min(need.Deposit, math.MaxInt64-need.Trades) + need.Trades; need.Due > 0 && need.Deposit > 0 {
 			need.Movable, deposits = min(receipts[need.Ledger], need.Deposit), append(deposits, need.DueDeposit)
 		}
 	}
@@ -62,11 +70,15 @@ func sumMoveReceipts(needs []ledgerNeed, participant string) map[uint32]int64 {
 	return receipts
 }
 
-// readLedgerNeed returns at most one element. It reads the debts before the funds, so that a payment between the two
+// readLedgerNeed returns at most one element. It reads the debts and trades before the funds, so that a payment between the two
 // reads can only raise the deposit.
 func readLedgerNeed(ctx context.Context, ledger *groupclient.Ledger, participant string) ([]ledgerNeed, *pb.Error) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{Participant: participant}}}
 	result, err := ledger.ExecuteQuery(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	trades, err := sumDueTrades(ctx, ledger, participant)
 	if err != nil {
 		return nil, err
 	}
@@ -78,23 +90,42 @@ func readLedgerNeed(ctx context.Context, ledger *groupclient.Ledger, participant
 	}
 	account := result.Accounts[0]
 	freeFunds, reserve := account.Balance-account.Reserved, account.Settings.GetCashReserve()
-	need := ledgerNeed{DueDeposit: &pb.DueDeposit{Ledger: ledger.Number, Due: due, Deposit: due - freeFunds}, currency: ledger.Currency}
+	need := ledgerNeed{DueDeposit: &pb.DueDeposit{Ledger: ledger.Number, Due: due, Deposit: due - freeFunds}, currency: ledger.Currency, trades: trades}
 	if account.Settings.GetIntradayPayments() {
 		need.Deposit = min(need.Deposit, math.MaxInt64-reserve) + reserve
 	}
-	if isMovedAutomatically(account) {
+	if !account.Suspended && account.Settings.GetAutomaticMoves() != pb.AutomaticMoves_AUTOMATIC_MOVES_UNSPECIFIED {
 		if result, err = ledger.ReadLiquidity(ctx, &pb.LiquidityQuery{}); err != nil {
 			return nil, err
 		}
 		need.liquidity = result.Liquidity
-		need.liquidity.Positions = []*pb.CashPosition{{Participant: participant, Funds: max(freeFunds-reserve, 0), Payable: due}}
+		cash := moves.Account{
+			FreeFunds: freeFunds, CashReserve: reserve, MaxLegAmount: math.MaxInt64, Due: min(due, swap.Supply),
+			SpendsReserve: account.Settings.GetAutomaticMoves() == pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE,
+		}
+		// A close moves no cash to an account without a mandate, because it pays none of its debts.
+		if !cash.SpendsReserve || !account.SelfLocking {
+			cash.Payable = cash.Due
+		}
+		need.liquidity.Positions = []*pb.CashPosition{cash.BuildPosition(participant)}
 	}
 	return []ledgerNeed{need}, nil
 }
 
-// isMovedAutomatically counts a close's moves only with a mandate, without which the close pays none of the account's debts.
-func isMovedAutomatically(account *pb.Account) bool {
-	mode := account.Settings.GetAutomaticMoves()
-	return !account.Suspended &&
-		(mode == pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS || mode == pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE && !account.SelfLocking)
+// sumDueTrades returns ledgerNeed.trades.
+func sumDueTrades(ctx context.Context, ledger *groupclient.Ledger, participant string) (map[uint32]int64, *pb.Error) {
+	sums, query := map[uint32]int64{}, &pb.TradesQuery{Participant: participant, State: pb.TradeMatched, Limit: tradePageSize}
+	for hasMore := true; hasMore; hasMore = len(query.PageToken) > 0 {
+		page, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: query}})
+		if err != nil {
+			return nil, err
+		}
+		for _, trade := range page.Trades {
+			if own, _ := trade.GetSides(participant); trade.DueAtMs <= page.TimeMs && !trade.IsCancelling() {
+				sums[own.Ledger] = moves.AddAmount(sums[own.Ledger], own.Amount-own.Paid)
+			}
+		}
+		query.PageToken = page.NextPageToken
+	}
+	return sums, nil
 }

@@ -245,3 +245,20 @@ func TestOperatorsMoveIsListedAndRepeatsItsVerdictAfterExpiry(t *testing.T) {
 	apitest.ExpectError(t, apitest.GetError(f.Operator.MoveFunds(t.Context(), request)), apierror.IDConflict, `"move"`)
 	f.WaitForBalances(t, "alice", 800, 100)
 }
+
+func TestCloseAndPreviewLeaveTheCashOfDebtsWithoutAMandate(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 130), apitest.NewPost(1, "alice", "x", "bob", 100), apitest.NewPost(2, "alice", "x", "bob", 100))
+	require.NoError(t, apitest.GetError(f.Operator.ConfigureParticipant(t.Context(),
+		&pb.ConfigureParticipantRequest{Participant: "alice", Ledgers: []uint32{1}, SelfLocking: new(true), RequestId: "mandate"})))
+	allowMoves(t, f, pb.AutomaticMoves_AUTOMATIC_MOVES_AT_CLOSE, "alice")
+	addProvider(t, f, 1000, 1000, 1, 2)
+	preview, err := f.Operator.GetClosePreview(t.Context(), &pb.GetClosePreviewRequest{})
+	require.NoError(t, err)
+	if unpaidAmount := preview.Ledgers[1].UnpaidAmount; unpaidAmount != 70 {
+		t.Errorf("the preview of ledger 2 has unpaid_amount=%d, expected 70", unpaidAmount)
+	}
+	f.CloseDay(t, time.Now().UTC().Format(time.DateOnly), true)
+	f.WaitForBalances(t, "alice", 100, 0, 0)
+}

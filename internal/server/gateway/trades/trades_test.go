@@ -154,3 +154,18 @@ func TestTradeNeedsThePermissionsToPostAndToPay(t *testing.T) {
 		t.Fatalf("trade={%v}, expected the permission post to cancel it", trade)
 	}
 }
+
+func TestDueDepositCoversAWaitingTrade(t *testing.T) {
+	t.Parallel()
+	m := startMarket(t, "replica_count=1")
+	m.ApplyWrites(t, apitest.NewPost(2, "bob", "x", "carol", 70))
+	m.postTrade("fx", 1085, 1000, 0)
+	var advice *pb.FundingAdvice
+	clustertest.WaitUntil(t, func() (err error) {
+		advice, err = m.bob.GetFundingAdvice(t.Context(), &pb.GetFundingAdviceRequest{})
+		return err
+	})
+	if deposits := advice.DueDeposits; len(deposits) != 1 || deposits[0].Due != 70 || deposits[0].Deposit != 1070 {
+		t.Fatalf("due_deposits=%v, expected due=70 and deposit=1070", deposits)
+	}
+}

@@ -22,7 +22,7 @@ function createAdviceCard({options, truncated, ageMs, dueDeposits}, coverage, ti
     ], options, getEmptyText(coverage, 'No deposit was found that lets a cycle clear more debts.')),
     options.length > 0 && createElement('p', {}, options.length > 1 && 'The rows are alternatives. ',
       `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`),
-    dueDeposits.length > 0 && createElement('p', {}, 'These deposits together pay everything that is due, without any receipt:'),
+    dueDeposits.length > 0 && createElement('p', {}, 'These deposits together pay everything that is due, matched trades included, without any receipt:'),
     dueDeposits.length > 0 && createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Due', isNumeric: true, getCell: ({ledger, due}) => formatMoney(ledger, due)},
