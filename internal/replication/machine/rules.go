@@ -254,6 +254,15 @@ const VersionRetirement = 7
 // The rules of version 8, which is not released yet, follow by subject.
 
 // Guards and approvals.
+const (
+	// VersionGuardTable: every write passes the guards of its row in the ledger's table, and an ID that awaits an approval
+	// takes no other write of an operator.
+	VersionGuardTable = 8
+	// VersionDecisionVerdicts: the used ID of an approval's decision keeps the verdict of the decided write.
+	VersionDecisionVerdicts = 8
+	// VersionCaselessVaultAddresses: a vault's address pattern and excluded addresses match in any letter case.
+	VersionCaselessVaultAddresses = 8
+)
 
 // The close of day and the order of debts.
 

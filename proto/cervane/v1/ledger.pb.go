@@ -193,6 +193,9 @@ type LedgerCommand struct {
 	Rejection *Error `protobuf:"bytes,70,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Set by the admin for a write that a restore has undone. Version 3 ignores it.
 	Reapplication *Reapplication `protobuf:"bytes,80,opt,name=reapplication,proto3" json:"reapplication,omitempty"`
+	// Set by a gateway for an operator's write that must await a second operator whatever this ledger's threshold is. It is not
+	// compared when request_id is reused.
+	NeedsApproval bool `protobuf:"varint,255,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +591,13 @@ func (x *LedgerCommand) GetReapplication() *Reapplication {
 		return x.Reapplication
 	}
 	return nil
+}
+
+func (x *LedgerCommand) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
 }
 
 type isLedgerCommand_Kind interface {
@@ -1488,9 +1498,11 @@ type HoldObligationCommand struct {
 	Party string `protobuf:"bytes,4,opt,name=party,proto3" json:"party,omitempty"`
 	Held  bool   `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	// See AmendCommand.operator.
-	Operator      string `protobuf:"bytes,6,opt,name=operator,proto3" json:"operator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operator string `protobuf:"bytes,6,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The caller may not pay for the debtor, and so may not release an urgent debt. It is not compared when request_id is reused.
+	LacksFundsPermission bool `protobuf:"varint,7,opt,name=lacks_funds_permission,json=lacksFundsPermission,proto3" json:"lacks_funds_permission,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HoldObligationCommand) Reset() {
@@ -1563,6 +1575,13 @@ func (x *HoldObligationCommand) GetOperator() string {
 		return x.Operator
 	}
 	return ""
+}
+
+func (x *HoldObligationCommand) GetLacksFundsPermission() bool {
+	if x != nil {
+		return x.LacksFundsPermission
+	}
+	return false
 }
 
 // TransferCommand is a deposit if payer is the issuer and a withdrawal if payee is. Only a deposit opens the
@@ -6615,7 +6634,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xb3\x14\n" +
+	"writeCount\"\xdb\x14\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6663,7 +6682,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"completion\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.CompletionCommandH\x00R\n" +
 	"completion\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
-	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
+	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplication\x12&\n" +
+	"\x0eneeds_approval\x18\xff\x01 \x01(\bR\rneedsApprovalB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
 	"J\x04\b\f\x10\r\"\x9a\x02\n" +
 	"\rReapplication\x12'\n" +
@@ -6731,7 +6751,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\boperator\x18\x05 \x01(\tR\boperator\"\xa4\x01\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\"\xda\x01\n" +
 	"\x15HoldObligationCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -6739,7 +6759,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
 	"\x05party\x18\x04 \x01(\tR\x05party\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1a\n" +
-	"\boperator\x18\x06 \x01(\tR\boperator\"\x90\x02\n" +
+	"\boperator\x18\x06 \x01(\tR\boperator\x124\n" +
+	"\x16lacks_funds_permission\x18\a \x01(\bR\x14lacksFundsPermission\"\x90\x02\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
