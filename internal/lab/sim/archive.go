@@ -112,6 +112,14 @@ func (m *member) dispatchArchiveOutput(output core.Output) {
 			})
 		})
 	}
+	if index := output.MinSnapshotIndex; index != 0 {
+		m.runAfter(0, func() {
+			if m.store.GetSnapshotMetadata().GetIndex() < index && m.applier.CanSnapshot() && !m.isSnapshotting {
+				m.world.statistics["archive: snapshots required"]++
+				m.takeSnapshot()
+			}
+		})
+	}
 	if output.NeedsArchiveSnapshot {
 		m.runAfter(0, m.sendSnapshotToArchive)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
@@ -127,6 +128,20 @@ func TestContinuousBackupInABucketRestoresCutsUnderLoad(t *testing.T) {
 func TestContinuousBackupOfSeveralArchivesRestoresCutsUnderLoad(t *testing.T) {
 	t.Parallel()
 	checkContinuousBackup(t, objectstore.Location{Address: t.TempDir()}, 3)
+}
+
+func TestBackupFailsWhileTheArchiveIsCutOff(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
+	defer endPartition()
+	requireNextBalance(t, api, "not archived", 200)
+	if _, err := recovery.CreateBackup(t.Context(), started.Access, filepath.Join(t.TempDir(), "backup"), 0); !errors.Is(err, backup.ErrNoCut) {
+		t.Errorf("CreateBackup returned err=%v, expected %v", err, backup.ErrNoCut)
+	}
 }
 
 func TestSingleBackupUnderLoadPausesNothing(t *testing.T) {

@@ -92,6 +92,6 @@ func (s *Store) OpenCopy(group string) (*Copy, error) {
 		checkpoint.Close()
 		return nil, fmt.Errorf("group=%s: %w", group, ErrNoCopy)
 	}
-	groupCopy.release = checkpoint.Close
+	groupCopy.release, groupCopy.reportDamage = checkpoint.Close, s.ReportDamage
 	return groupCopy, nil
 }

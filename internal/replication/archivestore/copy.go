@@ -34,6 +34,7 @@ type Copy struct {
 	appendCount  uint64
 	lastSequence uint64
 	release      func()
+	reportDamage func(sequence uint64) error
 }
 
 // FindCopy returns the latest complete chain of group, or nil. catalog is the state at the end of segment lastSequence.
@@ -49,6 +50,7 @@ func newCopy(source Source, origin *pb.StoredChainOrigin, chain *pb.StoredChain,
 		Group: origin.Group, Tail: getTail(chain), Committed: DecodePosition(chain.Committed), SnapshotIndex: origin.Index,
 		LastAppendTime: time.UnixMilli(chain.AppendTimeMs), IsImported: getLastIndex(chain) <= chain.ImportedIndex,
 		source: source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence, release: func() {},
+		reportDamage: func(uint64) error { return nil },
 	}
 }
 
@@ -60,6 +62,7 @@ func (c *Copy) OpenSnapshot() (io.ReadCloser, error) { return c.source.OpenSnaps
 
 // ReadEntries verifies the hash chain, and passes the entries after afterIndex to visit in batches, which it may keep.
 // They include the uncommitted ones, and none that was replaced. afterIndex must be at least SnapshotIndex.
+// It skips corrupt records, because the hash chain shows whether one of them was the group's.
 func (c *Copy) ReadEntries(afterIndex uint64, visit func(entries []*raftpb.Entry) error) error {
 	if afterIndex < c.SnapshotIndex {
 		return fmt.Errorf("read entries of group=%s: after_index=%d, expected at least %d", c.Group, afterIndex, c.SnapshotIndex)
@@ -69,7 +72,7 @@ func (c *Copy) ReadEntries(afterIndex uint64, visit func(entries []*raftpb.Entry
 	}
 	reader := &chainReader{Copy: c, afterIndex: afterIndex, visit: visit}
 	for sequence := c.origin.FirstSegment; sequence <= c.lastSequence; sequence++ {
-		if err := scanSegment(c.source, sequence, reader.readCatalog, reader.readRecord); errors.Is(err, errEndOfCopy) {
+		if err := reader.readSegment(sequence); errors.Is(err, errEndOfCopy) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("read entries of group=%s: %w", c.Group, err)
@@ -78,10 +81,8 @@ func (c *Copy) ReadEntries(afterIndex uint64, visit func(entries []*raftpb.Entry
 	return disk.NewCorruptionError("entries of group=%s end at index=%d, expected %d", c.Group, getLastIndex(reader.chain), c.Tail.Index)
 }
 
-// scanSegment passes the catalog at the start of a segment to visitCatalog, and then each record to visitRecord.
-func scanSegment(
-	source Source, sequence uint64, visitCatalog func(*pb.StoredArchiveCatalog), visitRecord func(*pb.StoredArchiveRecord) error,
-) error {
+// scanSegment passes a reader of a segment's records to scan.
+func scanSegment(source Source, sequence uint64, scan func(*segmentReader) error) error {
 	file, err := source.OpenSegment(sequence)
 	if err != nil {
 		return err
@@ -91,8 +92,17 @@ func scanSegment(
 	if err != nil {
 		return err
 	}
-	visitCatalog(reader.header.Catalog)
-	return reader.readRecords(visitRecord)
+	return scan(reader)
+}
+
+func readWholeSegment(source Source, sequence uint64) ([]byte, error) {
+	file, err := source.OpenSegment(sequence)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	return content, disk.ConvertMediaError(err)
 }
 
 // chainReader holds the state of one call of ReadEntries.
@@ -106,8 +116,30 @@ type chainReader struct {
 	pending []*raftpb.Entry
 }
 
-func (r *chainReader) readCatalog(catalog *pb.StoredArchiveCatalog) {
-	r.selectChain(findGroup(catalog, r.Group).GetChain())
+// readSegment reports damage to the store, on which other groups' copies depend too.
+func (r *chainReader) readSegment(sequence uint64) error {
+	isOpened := false
+	err := scanSegment(r.source, sequence, func(segment *segmentReader) error {
+		isOpened = true
+		r.selectChain(findGroup(segment.header.Catalog, r.Group).GetChain())
+		err := segment.readRecords(r.readRecord)
+		if !segment.isAtDamage {
+			return err
+		}
+		content, err := readWholeSegment(r.source, sequence)
+		if err := errors.Join(err, r.reportDamage(sequence)); err != nil {
+			return err
+		}
+		for segment.isAtDamage {
+			segment.skipDamage(content)
+			err = segment.readRecords(r.readRecord)
+		}
+		return err
+	})
+	if !isOpened && errors.Is(err, disk.ErrCorrupt) {
+		return errors.Join(err, r.reportDamage(sequence))
+	}
+	return err
 }
 
 func (r *chainReader) selectChain(chain *pb.StoredChain) {

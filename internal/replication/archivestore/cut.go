@@ -2,6 +2,7 @@ package archivestore
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ var errAfterLimit = errors.New("record has arrived after the time limit")
 type Cut struct {
 	// Time is the arrival time of the last record before the cut.
 	Time time.Time
-	// Copies has the order of CutQuery.Groups.
+	// Copies has the order of CutQuery.Groups, without those that did not exist yet.
 	Copies []*Copy
 }
 
@@ -26,6 +27,8 @@ type CutQuery struct {
 	Origins []*pb.StoredChainOrigin
 	// Groups lists every group of the cluster.
 	Groups []string
+	// AddedGroups lists those of Groups that had no state before their first record. See IsArchivedFromStart.
+	AddedGroups []string
 	// The cut is in the segments from FirstSequence to LastSequence.
 	FirstSequence, LastSequence uint64
 	// Limit, unless zero, is the latest Time.
@@ -50,9 +53,9 @@ func (q *CutQuery) searchSegment(sequence uint64) (last *Cut, err error) {
 			last = cut
 		}
 	}
-	err = scanSegment(q.Source, sequence,
-		func(initial *pb.StoredArchiveCatalog) { catalog = initial },
-		func(record *pb.StoredArchiveRecord) error {
+	err = scanSegment(q.Source, sequence, func(segment *segmentReader) error {
+		catalog = segment.header.Catalog
+		return segment.readRecords(func(record *pb.StoredArchiveRecord) error {
 			if q.isAfterLimit(record.TimeMs) {
 				return errAfterLimit
 			}
@@ -61,6 +64,7 @@ func (q *CutQuery) searchSegment(sequence uint64) (last *Cut, err error) {
 			}
 			return applyRecord(catalog, record)
 		})
+	})
 	if err != nil && !errors.Is(err, errAfterLimit) {
 		return nil, err
 	}
@@ -80,6 +84,9 @@ func (q *CutQuery) buildCut(catalog *pb.StoredArchiveCatalog, sequence uint64) *
 	cut := &Cut{Time: time.UnixMilli(catalog.TimeMs)}
 	for _, name := range q.Groups {
 		group := findGroup(catalog, name)
+		if group == nil && slices.Contains(q.AddedGroups, name) {
+			continue
+		}
 		origin := selectOrigin(q.Origins, name, group.GetChain())
 		if !group.GetIsAttached() || origin == nil {
 			return nil
@@ -87,6 +94,28 @@ func (q *CutQuery) buildCut(catalog *pb.StoredArchiveCatalog, sequence uint64) *
 		cut.Copies = append(cut.Copies, newCopy(q.Source, origin, group.Chain, sequence))
 	}
 	return cut
+}
+
+// IsArchivedFromStart reports whether the chain of group in catalog has received its first entries before the group
+// had applied one. catalog is the state at the end of segment lastSequence.
+func IsArchivedFromStart(source Source, catalog *pb.StoredArchiveCatalog, firstSequence, lastSequence uint64, group string) (isFromStart bool, err error) {
+	chain, isStarted := findGroup(catalog, group).GetChain(), false
+	for sequence := chain.GetFirstSegment(); sequence >= firstSequence && sequence <= lastSequence && err == nil; sequence++ {
+		err = scanSegment(source, sequence, func(segment *segmentReader) error {
+			return segment.readRecords(func(record *pb.StoredArchiveRecord) error {
+				isStarted = isStarted || record.GetChain().GetNumber() == chain.Number
+				if !isStarted || record.Group != group || record.GetEntries() == nil {
+					return nil
+				}
+				isFromStart = record.GetEntries().CommittedIndex == 0
+				return io.EOF
+			})
+		})
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return isFromStart, err
 }
 
 // ListBlockingGroups returns those of groups that keep the position of catalog from being a cut.

@@ -45,33 +45,51 @@ func (s *Store) getSnapshotInterval(origin *pb.StoredChainOrigin) int64 {
 	return intervalBytes
 }
 
-// needsSnapshot requires mutex. A group sends about one byte of snapshot for each byte of its log at most.
-func (s *Store) needsSnapshot(chain *pb.StoredChain) bool {
+// getSnapshotRequest requires mutex. A group sends about one byte of snapshot for each byte of its log at most.
+// minIndex is 0 if the group's own next snapshot will do.
+func (s *Store) getSnapshotRequest(group string, chain *pb.StoredChain) (isNeeded bool, minIndex uint64) {
 	origin := chain.Origin
-	if origin == nil || chain.EntryBytes-origin.EntryBytes >= s.getSnapshotInterval(origin) {
-		return true
-	}
-	if origin.FirstSegment <= s.damagedSequence {
-		return true
+	if origin == nil {
+		return true, chain.Base.GetIndex()
 	}
 	retained := s.segments[origin.FirstSegment-s.segments[0].header.Sequence:]
+	// A snapshot at the result needs no segment before retained[segmentIndex].
+	getFreeingIndex := func(segmentIndex int) uint64 {
+		return max(getLastIndex(findGroup(retained[segmentIndex].header.Catalog, group).GetChain()), origin.Index+1)
+	}
+	if s.isDamaged(chain) {
+		return true, getFreeingIndex(int(s.damagedSequence - origin.FirstSegment + 1))
+	}
 	// The last segment is excluded, because no snapshot frees it.
 	sealedBytes := retained[len(retained)-1].precedingBytes - retained[0].precedingBytes
-	return len(retained) > maxRetainedSegmentCount ||
-		sealedBytes > s.getLoadFactor()*sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes())
+	if len(retained) > maxRetainedSegmentCount ||
+		sealedBytes > s.getLoadFactor()*sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes()) {
+		return true, getFreeingIndex(len(retained) / 2)
+	}
+	return chain.EntryBytes-origin.EntryBytes >= s.getSnapshotInterval(origin), 0
 }
 
-// ReportDamage follows a read that has found a file corrupt. Every group then needs a snapshot, after which no chain
-// uses the present files.
-func (s *Store) ReportDamage() error {
-	checkpoint, err := s.Seal()
-	if err != nil {
-		return err
+// isDamaged requires mutex.
+func (s *Store) isDamaged(chain *pb.StoredChain) bool {
+	return chain.GetOrigin() != nil && chain.Origin.FirstSegment <= s.damagedSequence
+}
+
+// ReportDamage follows a read that has found segment sequence corrupt, or a snapshot whose first segment that is. Each
+// group that needs the segment then needs a snapshot after it. A repetition asks for no further snapshot.
+func (s *Store) ReportDamage(sequence uint64) error {
+	s.mutex.Lock()
+	isLast := sequence == s.getLastSegment().header.Sequence
+	s.mutex.Unlock()
+	if isLast {
+		checkpoint, err := s.Seal()
+		if err != nil {
+			return err
+		}
+		checkpoint.Close()
 	}
-	checkpoint.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.damagedSequence = max(s.damagedSequence, checkpoint.lastSequence)
+	s.damagedSequence = max(s.damagedSequence, sequence)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package archivestore
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -41,6 +42,8 @@ type segmentReader struct {
 	frame  []byte
 	// offset is the end of the last valid frame.
 	offset int64
+	// isAtDamage is true if the frame at offset is corrupt.
+	isAtDamage bool
 }
 
 func newSegmentReader(source io.Reader, sequence uint64) (*segmentReader, error) {
@@ -62,7 +65,7 @@ func (r *segmentReader) readRecords(visit func(record *pb.StoredArchiveRecord) e
 			return nil
 		}
 		frame, err := disk.ReadFrame(r.source, r.frame)
-		if err != nil {
+		if r.isAtDamage = errors.Is(err, disk.ErrCorrupt); err != nil {
 			return fmt.Errorf("read segment %d at offset=%d: %w", r.header.Sequence, r.offset, err)
 		}
 		r.frame, r.offset = frame, r.offset+int64(len(frame))
@@ -77,6 +80,22 @@ func (r *segmentReader) readRecords(visit func(record *pb.StoredArchiveRecord) e
 			return err
 		}
 	}
+}
+
+// skipDamage moves to the first valid frame after the corrupt one, or to the end. content is the whole segment.
+func (r *segmentReader) skipDamage(content []byte) {
+	// The start of the next write bounds the search, and the size of each frame that it examines.
+	start, end := min(int(r.offset)+1, len(content)), len(content)
+	if distance := bytes.Index(content[start:], disk.AppendFrame(nil, r.header.Id)); distance >= 0 {
+		end = start + distance
+	}
+	for ; start < end; start++ {
+		if _, _, err := disk.ParseFrame(content[start:end]); err == nil {
+			break
+		}
+	}
+	r.offset, r.isAtDamage = int64(start), false
+	r.source.Reset(bytes.NewReader(content[start:]))
 }
 
 // openFile returns the first size bytes of a file that must exist.

@@ -47,7 +47,7 @@ type Options struct {
 	Directory string
 	// ClusterID is recorded in a new directory and must match in an existing one.
 	ClusterID string
-	// Now returns the arrival time of a record.
+	// Now returns the arrival time of a record, or the zero time if it is unknown. The stored times never decrease.
 	Now func() time.Time
 	// SegmentBytes is the size at which a segment is sealed. SnapshotLogBytes is the least size of a group's
 	// entries after which it needs another snapshot. 0 selects the default.
@@ -84,7 +84,7 @@ type Store struct {
 	activeUploadCount int
 	checkpoints       map[*Checkpoint]struct{}
 	barriers          map[*Barrier]struct{}
-	// damagedSequence is the last segment that precedes ReportDamage, or 0.
+	// damagedSequence is the highest argument of ReportDamage, or 0. A later segment exists.
 	damagedSequence uint64
 	// err fails every later write, because the kernel reports a failed writeback only once.
 	err error
@@ -206,7 +206,11 @@ type GroupState struct {
 	// IsComplete is true if the chain can be replayed from a stored snapshot or from index 0.
 	HasChain, IsComplete, IsAttached bool
 	// NeedsSnapshot asks for a recent snapshot, which completes the chain or frees old segments.
-	NeedsSnapshot   bool
+	NeedsSnapshot bool
+	// MinSnapshotIndex, unless it is 0, is the lowest index of a snapshot that does so.
+	MinSnapshotIndex uint64
+	// IsDamaged is true while the chain depends on a corrupt file.
+	IsDamaged       bool
 	Base, Committed Position
 	Tail            Tail
 	SnapshotIndex   uint64
@@ -235,9 +239,12 @@ func (s *Store) describeGroup(name string) GroupState {
 	chain := group.GetChain()
 	state := GroupState{
 		Name: name, HasChain: chain != nil, IsComplete: chain.GetOrigin() != nil, IsAttached: group.GetIsAttached(),
-		NeedsSnapshot: chain != nil && s.needsSnapshot(chain),
-		Base:          DecodePosition(chain.GetBase()), Committed: DecodePosition(chain.GetCommitted()), Tail: getTail(chain),
+		IsDamaged: s.isDamaged(chain),
+		Base:      DecodePosition(chain.GetBase()), Committed: DecodePosition(chain.GetCommitted()), Tail: getTail(chain),
 		SnapshotIndex: chain.GetOrigin().GetIndex(),
+	}
+	if chain != nil {
+		state.NeedsSnapshot, state.MinSnapshotIndex = s.getSnapshotRequest(name, chain)
 	}
 	if chain.GetAppendTimeMs() != 0 {
 		state.LastAppendTime = time.UnixMilli(chain.AppendTimeMs)

@@ -91,6 +91,7 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 	}
 	response.Committed, response.IsAttached = getCommittedPosition(state), leader.leasedIndex != 0
 	response.IsComplete, response.NeedsSnapshot, response.SnapshotIndex = state.IsComplete, state.NeedsSnapshot, state.SnapshotIndex
+	response.MinSnapshotIndex, response.IsDamaged = state.MinSnapshotIndex, state.IsDamaged
 	response.LeaseToken = &pb.ArchiveLeaseToken{Incarnation: a.incarnation, IssuedAtNs: int64(now)}
 	return response, nil
 }
@@ -158,6 +159,23 @@ func (a *Archive) expireLeases(now time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// CheckLeases reports whether every group that is attached at now has returned a token that was issued at since or
+// later. The store then has each entry that such a group has committed before since, whatever the clocks' rates.
+// It detaches each group whose lease has expired, so the result is true one lease after since.
+func (a *Archive) CheckLeases(now, since time.Duration) (areRenewed bool, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.expireLeases(now); err != nil {
+		return false, err
+	}
+	for _, leader := range a.sessions {
+		if leader.leaseEndsAt != 0 && leader.leaseEndsAt < since+leaseDuration {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // wasAttached reports whether group was attached until its last request, as far as an archive can know: a group that is

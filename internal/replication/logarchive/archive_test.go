@@ -127,6 +127,34 @@ func TestLeaseCountsFromTheIssueOfItsToken(t *testing.T) {
 	}
 }
 
+func TestLeaseIsConfirmedByALaterTokenOrEndsWithoutARequest(t *testing.T) {
+	t.Parallel()
+	const since = leaseDuration / 4
+	for _, isRenewed := range []bool{true, false} {
+		archive, response := startArchive(t)
+		requireCheck := func(now time.Duration, expected bool) {
+			t.Helper()
+			if actual, err := archive.CheckLeases(now, since); err != nil || actual != expected {
+				t.Fatalf("is_renewed=%t: CheckLeases at now=%s = %t, %v; expected %t", isRenewed, now, actual, err, expected)
+			}
+		}
+		renewal := buildAppend(2, 3, "c")
+		renewal.LeaseToken = response.LeaseToken
+		response = sendRequest(t, archive, since, renewal)
+		requireCheck(since, false)
+		if isRenewed {
+			renewal = buildAppend(2, 4, "d")
+			renewal.LeaseToken = response.LeaseToken
+			sendRequest(t, archive, since+1, renewal)
+		}
+		requireCheck(leaseDuration-1, isRenewed)
+		requireCheck(leaseDuration, true)
+		if actual := archive.store.GetGroup(testGroup).IsAttached; actual != isRenewed {
+			t.Errorf("is_renewed=%t: is_attached=%t", isRenewed, actual)
+		}
+	}
+}
+
 func TestCopyReportsWhetherTheGroupWasAttachedUntilItsLastRequest(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {

@@ -22,8 +22,9 @@ import (
 const (
 	// stopTimeout bounds the wait for the leaders to learn of a stop.
 	stopTimeout = 250 * time.Millisecond
-	// commitReportIntervalMS is the least group time between two calls of OnCommitted for one stream.
-	commitReportIntervalMS = 100
+	// commitReportInterval is the least time between two calls of OnCommitted for one stream.
+	commitReportInterval = 100 * time.Millisecond
+	leasePollInterval    = 5 * time.Millisecond
 )
 
 var errStatusStopped = status.Error(codes.Unavailable, ErrStopped.Error())
@@ -31,6 +32,8 @@ var errStatusStopped = status.Error(codes.Unavailable, ErrStopped.Error())
 // ServiceConfig connects a Service to its process.
 type ServiceConfig struct {
 	Store *archivestore.Store
+	// Clock is the source of the store's times.
+	Clock *Clock
 	// IdentifyGroup authenticates the sender of an RPC, and fails with a gRPC status unless it is a replica.
 	IdentifyGroup func(ctx context.Context) (group string, err error)
 	// OnCommitted receives a commit of group that is durable in the archive.
@@ -64,6 +67,19 @@ func (s *Service) RevokeLeases() {
 	close(s.stopped)
 	for deadline := time.Now().Add(stopTimeout); s.openStreamCount.Load() > 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
+	}
+}
+
+// ConfirmLeases returns once each group is either marked as detached, or has shown that the store has all that it had
+// committed before the call. Without it, a group that is cut off stays attached until another one sends a request.
+func (s *Service) ConfirmLeases(ctx context.Context) error {
+	for since := time.Since(s.startTime); ; {
+		if areRenewed, err := s.archive.CheckLeases(time.Since(s.startTime), since); areRenewed || err != nil {
+			return err
+		}
+		if err := wait.SleepFor(ctx, leasePollInterval); err != nil {
+			return err
+		}
 	}
 }
 
@@ -107,7 +123,7 @@ func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 		var pending atomic.Pointer[pendingResponse]
 		signal, receiveErr := make(chan struct{}, 1), make(chan error, 1)
 		go func() { receiveErr <- s.receiveRequests(stream, group, &pending, signal) }()
-		var reportedTimeMS int64
+		var reportedAt time.Time
 		for stopped := s.stopped; ; {
 			var err error
 			select {
@@ -116,8 +132,8 @@ func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 				if next == nil {
 					continue
 				}
-				if err = s.sendResponse(stream, next.response); err == nil && next.committed.TimeMS >= reportedTimeMS+commitReportIntervalMS {
-					reportedTimeMS = next.committed.TimeMS
+				if err = s.sendResponse(stream, next.response); err == nil && next.committed.TimeMS != 0 && time.Since(reportedAt) >= commitReportInterval {
+					reportedAt = time.Now()
 					s.config.OnCommitted(group, next.committed)
 				}
 			case <-stopped:
@@ -140,6 +156,7 @@ func (s *Service) receiveRequests(
 		if err != nil {
 			return err
 		}
+		s.config.Clock.ObserveGroup(group, time.Duration(request.MedianTimeNs))
 		response, err := s.archive.HandleRequest(time.Since(s.startTime), group, request)
 		if errors.Is(err, ErrStopped) {
 			continue
@@ -173,8 +190,9 @@ func (s *Service) reportFailure(err error) error {
 // SaveSnapshot implements the log archive service.
 func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) error {
 	return s.serveCall(stream.Context(), func(group string) error {
-		// A group with an incomplete chain is unprotected until its snapshot has arrived.
-		pause, mayPause := s.congestion.NewPacer(), s.config.Store.GetGroup(group).IsComplete
+		// A group with an incomplete or damaged chain is unprotected until its snapshot has arrived.
+		state := s.config.Store.GetGroup(group)
+		pause, mayPause := s.congestion.NewPacer(), state.IsComplete && !state.IsDamaged
 		err := s.config.Store.SaveSnapshot(group, &chunks.Reader{Receive: func() ([]byte, error) {
 			if mayPause {
 				pause()

@@ -87,6 +87,10 @@ func (l *archiveLink) dispatchOutput(output core.Output) {
 	if output.NeedsArchiveSnapshot {
 		l.node.workers.Go(l.transferSnapshot)
 	}
+	if output.MinSnapshotIndex != 0 {
+		l.node.minSnapshotIndex.Store(output.MinSnapshotIndex)
+		wait.NotifyWaiter(l.node.snapshotDue)
+	}
 	if output.IsArchiveSilent {
 		wait.NotifyWaiter(l.silence)
 	}
@@ -165,13 +169,23 @@ func (l *archiveLink) transferSnapshot() {
 	n.driveCore(func(now core.Instant) { n.core.FinishArchiveSnapshot(now, wastedDuration) })
 }
 
+// sendSnapshot prefers a connection of its own, on which the snapshot delays no append. It outlasts a change of the
+// route, which its own traffic may cause. The transport ends it if its link is cut.
 func (l *archiveLink) sendSnapshot() error {
-	route := l.route.Load()
-	ctx, cancel := context.WithCancel(route.ctx)
+	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
+	route := l.route.Load()
+	client := l.routes[route.index]
+	if dial := l.node.config.DialArchive; dial != nil {
+		connection := dial()
+		defer connection.Close()
+		if direct := pb.NewLogArchiveServiceClient(connection); route.index == directRouteIndex || pingArchive(ctx, direct, snapshotDialTimeout) {
+			client = direct
+		}
+	}
 	watchdog := time.AfterFunc(transferStallTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := l.routes[route.index].SaveSnapshot(ctx)
+	stream, err := client.SaveSnapshot(ctx)
 	if err != nil {
 		return err
 	}

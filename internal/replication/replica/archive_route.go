@@ -22,6 +22,8 @@ const (
 	directRouteAdvantage = 50 * time.Millisecond
 	// routePingInterval separates the rounds of pings, and is their timeout.
 	routePingInterval = time.Second
+	// snapshotDialTimeout covers a handshake on a link that other groups' snapshots fill.
+	snapshotDialTimeout = 3 * time.Second
 )
 
 // archiveRoute is the element of archiveLink.routes in use. Its ctx ends when another replaces it.
@@ -70,11 +72,7 @@ func (l *archiveLink) selectRoute(current int) int {
 	answered := make(chan int, len(l.routes))
 	for index, client := range l.routes {
 		go func() {
-			stream, err := client.Ping(ctx, &pb.ArchiveEmpty{})
-			if err == nil {
-				_, err = stream.Recv()
-			}
-			if errors.Is(err, io.EOF) {
+			if pingArchive(ctx, client, routePingInterval) {
 				answered <- index
 			}
 		}()
@@ -95,6 +93,16 @@ func (l *archiveLink) selectRoute(current int) int {
 			return selected
 		}
 	}
+}
+
+func pingArchive(ctx context.Context, client pb.LogArchiveServiceClient, timeout time.Duration) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stream, err := client.Ping(ctx, &pb.ArchiveEmpty{})
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	return errors.Is(err, io.EOF)
 }
 
 // registerArchiveRelay repeats the calls of the replica's peers on the archive, which gives them the same access.

@@ -151,6 +151,8 @@ type Config struct {
 	ListGatewayWitnesses func() []Witness
 	// Archive is the connection to the group's log archive, or nil. See also Node.SetArchive.
 	Archive grpc.ClientConnInterface
+	// DialArchive, which may be nil, returns a new connection to that archive for the transfer of one snapshot.
+	DialArchive func() *grpc.ClientConn
 	// GetPreference, which may be nil, says where the member runs. It must not block.
 	GetPreference func() succession.Preference
 	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has

@@ -206,8 +206,8 @@ func (n *Node) runSnapshots() {
 	}
 }
 
-// takeSnapshot writes a snapshot if the pacer has admitted one or isForced is set, and compacts
-// the log. A failure stops the member.
+// takeSnapshot writes a snapshot if the pacer has admitted one, the log archive requires one or isForced is set, and
+// compacts the log. A failure stops the member.
 func (n *Node) takeSnapshot(isForced bool) {
 	n.snapshotMutex.Lock()
 	defer n.snapshotMutex.Unlock()
@@ -215,7 +215,8 @@ func (n *Node) takeSnapshot(isForced bool) {
 	var commit func() error
 	n.withApplier(func() error {
 		previousIndex = n.store.GetSnapshotMetadata().GetIndex()
-		if (isForced || n.pacer.isAdmitted) && n.applier.CanSnapshot() && n.applier.GetPosition().Index > previousIndex {
+		isDue := isForced || n.pacer.isAdmitted || previousIndex < n.minSnapshotIndex.Load()
+		if isDue && n.applier.CanSnapshot() && n.applier.GetPosition().Index > previousIndex {
 			commit = n.applier.BeginSnapshot()
 			n.pacer.resetProgress()
 		}

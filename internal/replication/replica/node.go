@@ -89,6 +89,8 @@ type Node struct {
 	writes      *queue[core.Write]
 	tasks       *queue[core.Task]
 	snapshotDue chan struct{}
+	// minSnapshotIndex is the last core.Output.MinSnapshotIndex.
+	minSnapshotIndex atomic.Uint64
 }
 
 // Start opens the data directory, restores the state machine and starts the

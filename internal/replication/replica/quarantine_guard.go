@@ -15,7 +15,7 @@ import (
 
 // mayQuarantine reports whether the member may give up its data directory, which has failed with the corruption err.
 // A directory that can be opened still holds the member's log, and a device's error may end. Such a directory may
-// hold the last copy of a commit, so it stays in use until the peers are known to have every commit.
+// hold the last copy of a commit, so it stays in use until the peers or the log archive are known to have every commit.
 func (n *Node) mayQuarantine(err error) bool {
 	_, isDeviceError := errors.AsType[syscall.Errno](err)
 	if hasOpened := n.ctx != nil; !hasOpened && !isDeviceError {
@@ -24,12 +24,28 @@ func (n *Node) mayQuarantine(err error) bool {
 	statuses := n.fetchPeerStatuses()
 	missingIDs := listPeersWithoutData(n.config.MemberID, statuses)
 	// A commit is in the logs of a majority, which then includes a peer with data.
-	if len(missingIDs) < len(n.config.Members)/2 || n.ctx != nil && hasServingCopy(n.GetStatus(), statuses) {
+	if len(missingIDs) < len(n.config.Members)/2 || n.ctx != nil && (hasServingCopy(n.GetStatus(), statuses) || n.isLogArchived()) {
 		return true
 	}
 	n.config.Logger.Error("data directory is unreadable, and stays because it may hold the last copy of a commit",
 		"directory", n.config.Directory, "error", err, "member_ids_without_data", missingIDs)
 	return false
+}
+
+// isLogArchived reports whether the log archive's copy is at least as complete as the member's log, in Raft's order.
+func (n *Node) isLogArchived() bool {
+	link, own := n.getArchiveLink(), n.GetStatus()
+	if link == nil || own.LastIndex == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), copyHeaderTimeout)
+	defer cancel()
+	// The archive sends a header only for a copy that is later than the position.
+	stream, err := link.routes[directRouteIndex].FetchCopy(ctx, &pb.ArchivePosition{Term: own.LastTerm, Index: own.LastIndex - 1})
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	return err == nil
 }
 
 // fetchPeerStatuses returns the statuses by member ID - 1, with nil for this member and for a peer that is silent.

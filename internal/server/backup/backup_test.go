@@ -117,7 +117,7 @@ func (f *fixture) startArchive(index int, fileSystem vfs.FS) {
 	require.NoError(f, err)
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 	pb.RegisterBackupServiceServer(server, &backup.Service{
-		Store: store, Authorize: func(context.Context) error { return nil },
+		Store: store, Authorize: func(context.Context) error { return nil }, ConfirmLeases: func(context.Context) error { return nil },
 		DescribeDeployment: func() (*pb.BackupDeployment, error) { return &pb.BackupDeployment{ClusterFile: f.clusterFile}, nil },
 	})
 	go func() { _ = server.Serve(listener) }()

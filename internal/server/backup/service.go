@@ -29,6 +29,8 @@ const (
 type Service struct {
 	pb.UnimplementedBackupServiceServer
 	Store *archivestore.Store
+	// ConfirmLeases returns once each group that is marked as attached has all its earlier commits in Store.
+	ConfirmLeases func(ctx context.Context) error
 	// Authorize returns a gRPC status unless the caller may read and write the data of every group.
 	Authorize func(ctx context.Context) error
 	// DescribeDeployment reads the archive's present files.
@@ -86,6 +88,9 @@ func (s *Service) ReadCheckpoint(stream pb.BackupService_ReadCheckpointServer) e
 // sealStore returns a function that must be called once, and reports whether a barrier has lasted until then.
 func (s *Service) sealStore(ctx context.Context, beginsBarrier bool) (_ *archivestore.Checkpoint, endBarrier func() bool, _ error) {
 	if !beginsBarrier {
+		if err := s.ConfirmLeases(ctx); err != nil {
+			return nil, nil, err
+		}
 		checkpoint, err := s.Store.Seal()
 		return checkpoint, func() bool { return false }, err
 	}
@@ -107,30 +112,33 @@ func (s *Service) sealStore(ctx context.Context, beginsBarrier bool) (_ *archive
 
 // sendFile verifies the frames, so each backup also checks the archive's disk.
 func (s *Service) sendFile(stream pb.BackupService_ReadCheckpointServer, checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) error {
-	file, size, err := openRequestedFile(checkpoint, request)
+	file, size, firstSequence, err := openRequestedFile(checkpoint, request)
 	if err == nil {
 		defer file.Close()
 		err = chunks.WriteBuffered(func(writer io.Writer) error { return disk.CopyFrames(writer, bufio.NewReader(file), size) },
 			func(data []byte) error { return stream.Send(&pb.CheckpointResponse{Data: data}) })
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
-		return status.Errorf(codes.DataLoss, "the archive asks the groups for new snapshots: %v", errors.Join(err, s.Store.ReportDamage()))
+		return status.Errorf(codes.DataLoss, "the archive asks the groups for new snapshots: %v", errors.Join(err, s.Store.ReportDamage(firstSequence)))
 	}
 	return err
 }
 
-func openRequestedFile(checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) (_ io.ReadCloser, size int64, _ error) {
+// openRequestedFile also returns the argument of archivestore.Store.ReportDamage for the file.
+func openRequestedFile(
+	checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest,
+) (_ io.ReadCloser, size int64, firstSequence uint64, _ error) {
 	if segment := findSegment(checkpoint.Segments, request.GetSegment()); segment != nil {
 		file, err := checkpoint.OpenSegment(segment.Sequence)
-		return file, segment.Size, err
+		return file, segment.Size, segment.Sequence, err
 	}
 	for _, origin := range archivestore.ListOrigins(checkpoint.GetCatalog()) {
 		if origin.Index > 0 && origin.Sha256 == request.GetSnapshot().GetSha256() {
 			file, err := checkpoint.OpenSnapshot(origin)
-			return file, origin.Size, err
+			return file, origin.Size, origin.FirstSegment, err
 		}
 	}
-	return nil, 0, status.Errorf(codes.NotFound, "the checkpoint has no file for request={%v}", request)
+	return nil, 0, 0, status.Errorf(codes.NotFound, "the checkpoint has no file for request={%v}", request)
 }
 
 // ImportCopy implements the backup service. The snapshot comes last, so that no replica loads a part of the copy.

@@ -31,16 +31,17 @@ const (
 // startArchive runs a log archive. It takes its settings from the cluster file, because it must serve while no group does.
 func startArchive(e *Environment) error {
 	e.settings.followFileOnly()
-	store, err := e.openArchiveStore()
+	clock := logarchive.NewClock()
+	store, err := e.openArchiveStore(clock)
 	if err != nil {
 		return err
 	}
 	service := logarchive.NewService(logarchive.ServiceConfig{
-		Store: store, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.ObserveCommit,
+		Store: store, Clock: clock, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.ObserveCommit,
 		OnFailure: func(err error) { e.cancel(fmt.Errorf("log archive: %w", err)) },
 	})
 	pb.RegisterLogArchiveServiceServer(e.Server, service)
-	e.startBackup(store)
+	e.startBackup(store, service)
 	e.addStages(store.ListStages)
 	e.OnShutdown(func() error {
 		service.RevokeLeases()
@@ -50,7 +51,7 @@ func startArchive(e *Environment) error {
 	})
 	e.Go("remove moved groups", func(ctx context.Context) (err error) {
 		for err == nil && wait.SleepUntilMultiple(ctx, movedGroupTimeout) {
-			err = removeMovedGroups(store, e.network.GetCluster().Settings, e.ID, time.Now().Add(-movedGroupTimeout))
+			err = removeMovedGroups(store, e.network.GetCluster().Settings, e.ID, clock.GetTime().Add(-movedGroupTimeout))
 		}
 		return err
 	})
@@ -77,9 +78,9 @@ func removeMovedGroups(store *archivestore.Store, settings config.Settings, ownI
 }
 
 // openArchiveStore sets damaged files aside. The groups then refill the archive.
-func (e *Environment) openArchiveStore() (*archivestore.Store, error) {
+func (e *Environment) openArchiveStore(clock *logarchive.Clock) (*archivestore.Store, error) {
 	options := archivestore.Options{
-		Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: time.Now,
+		Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: clock.GetTime,
 		SnapshotLogBytes: archiveSnapshotFactor * int64(e.GetSettings().SnapshotBytes),
 	}
 	if e.options.EnableFaults {
@@ -118,4 +119,10 @@ func (e *Environment) connectToArchive(settings config.Settings) grpc.ClientConn
 	connection := e.network.GetConnection(id)
 	connection.Connect()
 	return connection
+}
+
+// dialArchive implements replica.Config.DialArchive.
+func (e *Environment) dialArchive() *grpc.ClientConn {
+	id, _ := e.network.GetCluster().Settings.GetArchiveID(e.ID)
+	return e.network.NewConnection(id)
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/logarchive"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
@@ -15,14 +16,14 @@ import (
 )
 
 // startBackup offers the files of a log archive to backups. The first archive also runs the continuous one.
-func (e *Environment) startBackup(store *archivestore.Store) {
+func (e *Environment) startBackup(store *archivestore.Store, archive *logarchive.Service) {
 	runner := &backup.Runner{
 		CredentialsDirectory: e.CredentialsDirectory, ClusterID: e.Cluster.ID, Logger: e.Logger,
 		GetSettings:   func() config.Settings { return e.network.GetCluster().Settings },
 		GetConnection: func(archive config.NodeID) grpc.ClientConnInterface { return e.network.GetConnection(archive) },
 	}
 	pb.RegisterBackupServiceServer(e.Server, &backup.Service{
-		Store: store, DescribeDeployment: e.describeDeployment, GetStatus: runner.GetStatus,
+		Store: store, ConfirmLeases: archive.ConfirmLeases, DescribeDeployment: e.describeDeployment, GetStatus: runner.GetStatus,
 		Authorize: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleArchive) },
 	})
 	if e.ID == config.BackupArchiveID {

@@ -184,6 +184,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		GetPreference:        e.getPreference,
 		RecordPath:           selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
 		Archive:              e.connectToArchive(e.Cluster.Settings),
+		DialArchive:          e.dialArchive,
 		QueryWitnesses:       witnesses.QueryWitnesses,
 		ListWitnesses:        witnesses.ListWitnesses,
 		ListGatewayWitnesses: witnesses.ListGatewayWitnesses,

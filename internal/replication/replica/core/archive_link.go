@@ -155,6 +155,7 @@ func (c *Core) sendArchiveRequest(request *pb.ArchiveRequest) {
 	a.sequence++
 	a.waitingSince = min(a.waitingSince, c.now.Monotonic)
 	request.Term, request.Sequence, request.AppliedIndex = a.term, a.sequence, c.applied.Index
+	request.MedianTimeNs = int64(c.GetMedianTime(c.now))
 	c.output.ArchiveRequests = append(c.output.ArchiveRequests, request)
 }
 
@@ -311,13 +312,19 @@ func (c *Core) acknowledgeArchiveAppends(response *pb.ArchiveResponse) {
 	}
 }
 
-// offerSnapshotToArchive waits until the archive knows the snapshot's entry to be committed.
+// offerSnapshotToArchive waits until the archive knows the snapshot's entry to be committed. It has a snapshot taken if
+// the latest is too old, as after another leader has started the chain.
 func (c *Core) offerSnapshotToArchive(response *pb.ArchiveResponse) {
 	a := &c.archive
 	if !response.NeedsSnapshot || c.now.Monotonic < a.nextSnapshotAt {
 		return
 	}
-	if index := c.store.GetSnapshotMetadata().GetIndex(); index > response.SnapshotIndex && index <= response.Committed.GetIndex() {
+	switch index := c.store.GetSnapshotMetadata().GetIndex(); {
+	case index < response.MinSnapshotIndex:
+		if c.applied.Index >= response.MinSnapshotIndex {
+			c.output.MinSnapshotIndex = response.MinSnapshotIndex
+		}
+	case index > response.SnapshotIndex && index <= response.Committed.GetIndex():
 		a.nextSnapshotAt, c.output.NeedsArchiveSnapshot = never, true
 	}
 }
@@ -365,8 +372,8 @@ func (c *Core) getArchiveStatus() *pb.ArchiveStatus {
 // isAttached is false as soon as the archive may have failed, although the group waits for the end of the lease.
 func (c *Core) isAttached() bool {
 	a, now := &c.archive, c.now.Monotonic
-	return now < c.lease.attachedUntil && a.response.GetIsAttached() && a.acknowledged.last.index >= c.lease.releaseIndex &&
-		now-min(a.waitingSince, now) <= maxArchiveLatency
+	return now < c.lease.attachedUntil && a.response.GetIsAttached() && !a.response.IsDamaged &&
+		a.acknowledged.last.index >= c.lease.releaseIndex && now-min(a.waitingSince, now) <= maxArchiveLatency
 }
 
 func (c *Core) describeDetachment() string {
@@ -378,6 +385,8 @@ func (c *Core) describeDetachment() string {
 		return fmt.Sprintf("the archive has another history through index=%d", a.response.Committed.GetIndex())
 	case !a.response.IsComplete:
 		return "the archive is receiving a snapshot"
+	case a.response.IsDamaged:
+		return "the archive has a damaged file, and is receiving a snapshot"
 	case !a.acknowledged.isCurrent:
 		return "the archive is catching up"
 	case c.lease.isBackingOff(now):

@@ -144,6 +144,8 @@ type Output struct {
 	ArchiveRequests []*pb.ArchiveRequest
 	// NeedsArchiveSnapshot asks the driver to send the latest snapshot there, and then to call FinishArchiveSnapshot.
 	NeedsArchiveSnapshot bool
+	// MinSnapshotIndex, unless it is 0, is applied, and asks the driver for a snapshot at that index or a later one.
+	MinSnapshotIndex uint64
 	// IsArchiveSilent is true while responses are overdue. The driver may then try another route.
 	IsArchiveSilent bool
 }

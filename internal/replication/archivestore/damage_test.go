@@ -1,0 +1,85 @@
+package archivestore_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/archivestore/archivetest"
+	"github.com/cervane/cervane/internal/replication/storage"
+)
+
+func readFirstSegment(t *testing.T, fileSystem vfs.FS) []byte {
+	t.Helper()
+	file, err := fileSystem.Open(dataPath + "/000000000001.log")
+	require.NoError(t, err)
+	content, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	return content
+}
+
+func flipBitOfFirstSegment(t *testing.T, fileSystem vfs.FS, offset int) {
+	t.Helper()
+	flipped := readFirstSegment(t, fileSystem)[offset] ^ 1
+	file, err := fileSystem.OpenReadWrite(dataPath+"/000000000001.log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{flipped}, int64(offset))
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func verifyCopy(store *archivestore.Store, group string) error {
+	groupCopy, err := store.OpenCopy(group)
+	if err != nil {
+		return err
+	}
+	defer groupCopy.Close()
+	return archivetest.VerifyCopy(groupCopy)
+}
+
+func TestDamagedRecordFailsOnlyTheCopyOfItsGroup(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewMem()
+	store := openStore(t, fileSystem, "damaged", "intact")
+	require.NoError(t, store.Sync())
+	writeOffset := len(readFirstSegment(t, fileSystem))
+	// Both records are in one write.
+	require.NoError(t, errors.Join(archivetest.AppendEntries(store, "damaged", 1), archivetest.AppendEntries(store, "intact", 1), store.Sync()))
+	appendBatches(t, store, "intact", 1)
+	// A record starts with a frame's prefix, and the tag and size of its group's name.
+	const nameOffset = 10
+	content := readFirstSegment(t, fileSystem)[writeOffset:]
+	start, end := bytes.Index(content, []byte("damaged"))-nameOffset, bytes.Index(content, []byte("intact"))-nameOffset
+	for offset := range end {
+		flipBitOfFirstSegment(t, fileSystem, writeOffset+offset)
+		requireCopy(t, store, "intact", 0, 6)
+		if err := verifyCopy(store, "damaged"); errors.Is(err, storage.ErrCorrupt) != (offset >= start) {
+			t.Fatalf("offset=%d: the copy with the record at offset=%d has error=%v", offset, start, err)
+		}
+		flipBitOfFirstSegment(t, fileSystem, writeOffset+offset)
+	}
+	if state := store.GetGroup("damaged"); !state.IsDamaged || !state.NeedsSnapshot {
+		t.Errorf("state=%+v, expected the read to have reported the damage", state)
+	}
+}
+
+func TestRepeatedReportOfDamageAsksForOneSnapshot(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, vfs.NewMem(), "a")
+	appendBatches(t, store, "a", 1)
+	for range 2 {
+		require.NoError(t, store.ReportDamage(1))
+		appendBatches(t, store, "a", 1)
+		if state := store.GetGroup("a"); !state.NeedsSnapshot || state.MinSnapshotIndex != 5 {
+			t.Fatalf("state=%+v, expected a request with min_snapshot_index=5", state)
+		}
+	}
+	require.NoError(t, errors.Join(saveSnapshot(t, store, "a", 5), store.ReportDamage(1)))
+	if state := store.GetGroup("a"); state.NeedsSnapshot || state.IsDamaged {
+		t.Errorf("state=%+v, expected no further request", state)
+	}
+}
