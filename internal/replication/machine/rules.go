@@ -262,6 +262,8 @@ const (
 	VersionDecisionVerdicts = 8
 	// VersionCaselessVaultAddresses: a vault's address pattern and excluded addresses match in any letter case.
 	VersionCaselessVaultAddresses = 8
+	// VersionTokenLimits: the registry applies pb.TokenRecords.max_subject_count.
+	VersionTokenLimits = 8
 )
 
 // The close of day and the order of debts.

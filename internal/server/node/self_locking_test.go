@@ -125,9 +125,10 @@ func TestCallsOfAnAgentAskForAProbe(t *testing.T) {
 			}
 		},
 		"StreamParticipantEvents": func(f *memberFixture) {
+			member := f.member
 			f.runInBackground(func(ctx context.Context) {
 				request := &pb.StreamParticipantEventsRequest{FromTip: true}
-				_ = f.member.FollowParticipant(ctx, request, func(*pb.LedgerEventBatch) error { return nil })
+				_ = member.FollowParticipant(ctx, request, func(*pb.LedgerEventBatch) error { return nil })
 			})
 		},
 	}
@@ -140,6 +141,19 @@ func TestCallsOfAnAgentAskForAProbe(t *testing.T) {
 			// No later miss sets the flag again.
 			f.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "finder-1"})
 			f.waitForAccount(2, "member", func(account *pb.Account) bool { return account.Reserved == 0 })
+			reader, err := f.member.IssueToken(t.Context(), &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Permissions: []string{"read"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			agent := f.member
+			f.member = agent.WithToken(reader.Token)
+			call(f)
+			time.Sleep(time.Second)
+			account, err := agent.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 2})
+			if !account.GetLockRecord().GetUnresponsive() {
+				t.Fatalf("account={%v} and error=%v after a call with a read-only token, expected it unresponsive", account, err)
+			}
+			f.member = agent
 			call(f)
 			f.waitForAccount(2, "member", func(account *pb.Account) bool {
 				return !account.GetLockRecord().GetUnresponsive()

@@ -74,6 +74,9 @@ func (s *state) applyCommand(
 		}
 		history.Put([]byte(finishedCallKeyPrefix+kind.FinishCall), []byte{1})
 	case *pb.RegistryCommand_RecordTokens:
+		if err := s.tokens.checkSubjectCount(kind.RecordTokens); err != nil && entry.Version >= machine.VersionTokenLimits {
+			return &pb.RegistryResult{Error: err}
+		}
 		if entry.Version >= machine.VersionActors {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
 		}

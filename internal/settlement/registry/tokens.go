@@ -101,6 +101,25 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	}
 }
 
+// checkSubjectCount applies pb.TokenRecords.max_subject_count. A repeated record does not count against itself.
+func (t *tokenTable) checkSubjectCount(records *pb.TokenRecords) *pb.Error {
+	if records.GetMaxSubjectCount() == 0 || len(records.Tokens) != 1 || t.bySubject == nil || t.byID.Has(records.Tokens[0]) {
+		return nil
+	}
+	added, count := records.Tokens[0], 0
+	t.bySubject.AscendGreaterOrEqual(&pb.TokenRecord{Subject: added.Subject}, func(other *pb.TokenRecord) bool {
+		if other.Subject == added.Subject && other.Scope == added.Scope && other.Epoch == added.Epoch {
+			count++
+		}
+		return other.Subject == added.Subject
+	})
+	if count < int(records.MaxSubjectCount) {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"participant=%q has token_count=%d, and can issue none from %d on", added.Subject, count, records.MaxSubjectCount)
+}
+
 func (t *tokenTable) countRecords() int {
 	if t.byID == nil {
 		return 0

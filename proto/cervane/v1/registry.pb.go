@@ -660,9 +660,11 @@ type TokenRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tokens []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The wall clock of the gateway that sends the command. From version 4, no record expires beyond that time.
-	SentAtMs      int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentAtMs int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// With one token: the registry refuses it if it holds this many of the same subject, scope and epoch. 0 is no limit.
+	MaxSubjectCount uint32 `protobuf:"varint,41,opt,name=max_subject_count,json=maxSubjectCount,proto3" json:"max_subject_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TokenRecords) Reset() {
@@ -705,6 +707,13 @@ func (x *TokenRecords) GetTokens() []*TokenRecord {
 func (x *TokenRecords) GetSentAtMs() int64 {
 	if x != nil {
 		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *TokenRecords) GetMaxSubjectCount() uint32 {
+	if x != nil {
+		return x.MaxSubjectCount
 	}
 	return 0
 }
@@ -1262,11 +1271,12 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x10TokenObservation\x12\x1f\n" +
 	"\vledger_mask\x18\x01 \x01(\x04R\n" +
 	"ledgerMask\x127\n" +
-	"\x18revocation_expires_at_ms\x18\x02 \x01(\x03R\x15revocationExpiresAtMs\"]\n" +
+	"\x18revocation_expires_at_ms\x18\x02 \x01(\x03R\x15revocationExpiresAtMs\"\x89\x01\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\"\xbf\x01\n" +
+	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\x12*\n" +
+	"\x11max_subject_count\x18) \x01(\rR\x0fmaxSubjectCount\"\xbf\x01\n" +
 	"\vTokensQuery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +

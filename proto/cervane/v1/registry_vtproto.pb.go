@@ -627,6 +627,13 @@ func (m *TokenRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSubjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSubjectCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.SentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
 		i--
@@ -1394,6 +1401,9 @@ func (m *TokenRecords) SizeVT() (n int) {
 	}
 	if m.SentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtMs))
+	}
+	if m.MaxSubjectCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSubjectCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3075,6 +3085,25 @@ func (m *TokenRecords) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SentAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSubjectCount", wireType)
+			}
+			m.MaxSubjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSubjectCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

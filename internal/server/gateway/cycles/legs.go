@@ -22,7 +22,7 @@ func (s *Service) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequ
 		access.GetCaller(ctx).ResolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
-	if !access.GetCaller(ctx).SeesEverything() {
+	if caller := access.GetCaller(ctx); !caller.SeesEverything() && caller.MayLockLegs() {
 		s.presence.ReportInBackground(ctx, ledgers, request.Participant)
 	}
 	query := &pb.OpenSwapsQuery{

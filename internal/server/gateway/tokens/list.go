@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/gateway/members"
@@ -64,6 +65,10 @@ func (s *Service) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error
 	ctx, cancel := context.WithTimeout(ctx, members.RegistryTimeout)
 	defer cancel()
 	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{s.buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
+	if !access.GetCaller(ctx).IsOperator() && s.members.Host.CheckVersion(machine.VersionTokenLimits) == nil {
+		// Concurrent calls pass the count of deriveMemberTerms together.
+		records.MaxSubjectCount = maxMemberTokenCount
+	}
 	_, err := s.members.ExecuteCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: access.NewActionTemplate(ctx),
 	})

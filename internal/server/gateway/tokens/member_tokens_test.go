@@ -2,6 +2,8 @@ package tokens_test
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,6 +103,27 @@ func TestMemberHasALimitOfTokens(t *testing.T) {
 	expectCode(t, apitest.GetError(alice.IssueToken(ctx, newIssueRequest("alice"))), connect.CodePermissionDenied)
 	require.NoError(t, apitest.GetError(p.operators[0].RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
 	require.NoError(t, apitest.GetError(p.issueMemberClient(ctx, t).IssueToken(ctx, newIssueRequest("alice"))))
+}
+
+func TestConcurrentIssuesKeepTheLimitOfTokens(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	var calls sync.WaitGroup
+	var issuedCount atomic.Int32
+	for gatewayIndex := range 2 {
+		alice := p.newClient(t, gatewayIndex, auth.ScopeParticipant, "alice")
+		for range 20 {
+			calls.Go(func() {
+				for apitest.GetError(alice.IssueToken(ctx, newIssueRequest("alice"))) == nil {
+					issuedCount.Add(1)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	if count := issuedCount.Load(); count < 98 || count > 99 {
+		t.Errorf("issued_count=%d, expected 100 tokens with the one or two issuers that were listed by then", count)
+	}
 }
 
 func TestLimitedTokenAwaitsTheEndOfAnUpgrade(t *testing.T) {
