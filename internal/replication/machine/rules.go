@@ -267,6 +267,15 @@ const (
 )
 
 // The close of day and the order of debts.
+const (
+	// VersionDrainedCutOff: a paying cut-off waits for the ledger's open legs, and no later leg of its day pays a
+	// debtor with an unpaid debt.
+	VersionDrainedCutOff = 8
+	// VersionAwaitedCloses: the next value date starts only after the cut-off of a paying close that is due before it.
+	VersionAwaitedCloses = 8
+	// VersionBegunDatePostponement: a later value date postpones a disputed debt even if that date has begun.
+	VersionBegunDatePostponement = 8
+)
 
 // Moves and trades.
 const (

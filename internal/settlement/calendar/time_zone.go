@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -38,8 +40,9 @@ func ListOffsets(location *time.Location) (offsets []*pb.ZoneOffset) {
 
 // HasEqualRules ignores the revisions. Either zone may be nil.
 func HasEqualRules(left, right *pb.TimeZone) bool {
-	return left.GetName() == right.GetName() && slices.EqualFunc(left.GetOffsets(), right.GetOffsets(),
-		func(a, b *pb.ZoneOffset) bool { return a.FromMs == b.FromMs && a.OffsetMs == b.OffsetMs })
+	return left.GetName() == right.GetName() && proto.Equal(left.GetPayingSchedule(), right.GetPayingSchedule()) &&
+		slices.EqualFunc(left.GetOffsets(), right.GetOffsets(),
+			func(a, b *pb.ZoneOffset) bool { return a.FromMs == b.FromMs && a.OffsetMs == b.OffsetMs })
 }
 
 // ConvertLocalTime returns the ledger time of timeOfDayMS on date. A nil zone is UTC. A local time that occurs twice

@@ -90,6 +90,44 @@ func (c *Calendar) isReachable(ledger uint32) bool {
 	return !slices.Contains(c.UnreachableLedgers, ledger)
 }
 
+// isActive reports whether the close of date waits for ledger. It does not while the ledger is down, or while an open
+// leg has outlasted the drain before its cut-off of that date or an earlier one.
+func (c *Calendar) isActive(ledger, date uint32) bool {
+	last := c.States[ledger-1].GetLastDay()
+	return c.isReachable(ledger) && (last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
+}
+
+// listActiveLedgers returns the ledgers up to ledgerCount for which isActive holds.
+func (c *Calendar) listActiveLedgers(date, ledgerCount uint32) (ledgers []uint32) {
+	for index := range min(ledgerCount, uint32(len(c.States))) {
+		if c.isActive(index+1, date) {
+			ledgers = append(ledgers, index+1)
+		}
+	}
+	return ledgers
+}
+
+// findFirstLedger returns the ledger that takes each step of the close of date before the others: the lead ledger, or
+// the first active one while that waits for a leg.
+func (c *Calendar) findFirstLedger(date, ledgerCount uint32) uint32 {
+	if active := c.listActiveLedgers(date, ledgerCount); len(active) > 0 && !c.isActive(c.leadLedger, date) {
+		return active[0]
+	}
+	return c.leadLedger
+}
+
+// mergeActiveDay is mergeDay with the earliest phase of the active ledgers, if there is one.
+func (c *Calendar) mergeActiveDay(date uint32) *pb.LedgerDay {
+	merged := c.mergeDay(date)
+	if active := c.listActiveLedgers(date, merged.LedgerCount); len(active) > 0 && int(merged.LedgerCount) <= len(c.States) {
+		merged.Phase = pb.DayClosed
+		for _, ledger := range active {
+			merged.Phase = min(merged.Phase, c.States[ledger-1].FindDay(date).GetPhase())
+		}
+	}
+	return merged
+}
+
 func (c *Calendar) countReachable() int { return len(c.States) - len(c.UnreachableLedgers) }
 
 // storeDay records the result of a command on a reachable ledger. Calls for different ledgers may be concurrent.

@@ -3,6 +3,7 @@ package closing
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -99,12 +100,12 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 		return c.readProgress(ctx)
 	}
 	for _, date := range p.calendar.listDates() {
-		day := p.calendar.mergeDay(date)
+		day := p.calendar.mergeActiveDay(date)
 		switch {
 		case date <= c.closedDate:
 		case day.Phase != pb.DayClosed || len(p.unclosed) > 0:
 			p.unclosed = append(p.unclosed, day)
-		case len(p.calendar.UnreachableLedgers) == 0:
+		case len(p.calendar.UnreachableLedgers) == 0 && p.calendar.mergeDay(date).Phase == pb.DayClosed:
 			c.closedDate = date
 		}
 		p.hasCutOff = p.hasCutOff || day.Phase >= pb.DayCutOff
@@ -127,7 +128,7 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 // mayAddLedgers reports whether date covers a ledger that is added now, because its cycles may use that ledger. Only
 // ledger 1 extends a day, because its statements list the day's ledgers.
 func (c *Calendar) mayAddLedgers(date uint32) bool {
-	return c.leadLedger == 1 && c.States[0].FindDay(date).GetPhase() < pb.DayFenced
+	return c.leadLedger == 1 && c.isActive(1, date) && c.States[0].FindDay(date).GetPhase() < pb.DayFenced
 }
 
 // AdvanceCutOffs is the part of AdvanceCloses that begins the scheduled closes and cuts days off. With a closer of
@@ -208,13 +209,13 @@ func (c *Closer) AdvanceStatements(ctx context.Context) (isInProgress bool, err 
 	return true, cmp.Or(c.finishDays(ctx, p.calendar, p.unclosed), err)
 }
 
-// forEachLedger calls run for each reachable ledger of day.
+// forEachLedger calls run for each ledger that is active for day.
 func (c *Closer) forEachLedger(calendar *Calendar, day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
 	if err := checkLedgerCount(day, len(calendar.States)); err != nil {
 		return err
 	}
 	return forEachGroup(c.environment, int(day.LedgerCount), limit, func(ledger uint32) *pb.Error {
-		if !calendar.isReachable(ledger) {
+		if !calendar.isActive(ledger, day.Date) {
 			return nil
 		}
 		return run(ledger)
@@ -229,6 +230,9 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 }
 
 func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	if calendar.awaitsDrains(day) {
+		return c.raiseBusinessDates(ctx, calendar)
+	}
 	day, err := c.beginOnLeadLedger(ctx, calendar, day)
 	if err != nil {
 		return err
@@ -244,19 +248,31 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 	if day, err = c.beginOnLedgers(ctx, calendar, day, hasPayments); err != nil {
 		return err
 	}
-	if hasPayments {
+	isPaying := func(state *pb.DayState) bool { return !isCutOff(state) && state.FindDay(day.Date).GetPaysAtCutOff() }
+	if hasPayments || slices.ContainsFunc(calendar.States, isPaying) {
 		if isFinished, err := c.payAcrossLedgers(ctx, calendar, day); !isFinished {
 			return err
 		}
 	}
 	err = c.forEachLedger(calendar, day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
-		return c.advanceToPhase(ctx, calendar, ledger, buildAdvance(day, pb.DayCutOff))
+		cutOff := buildAdvance(day, pb.DayCutOff)
+		cutOff.SkipsPayments = day.PayDue && !hasPayments
+		return c.advanceToPhase(ctx, calendar, ledger, cutOff)
 	})
 	// The shards are last, so that no cycle of the next day funds a transfer of this one.
 	return cmp.Or(err, c.raiseBusinessDates(ctx, calendar))
 }
 
-// beginOnLeadLedger returns the lead ledger's record of day.
+// awaitsDrains reports whether day has no active ledger, or one that drains its legs. The legs of moves would wait for
+// that ledger, which makes its cut-off by itself.
+func (c *Calendar) awaitsDrains(day *pb.LedgerDay) bool {
+	active := c.listActiveLedgers(day.Date, day.LedgerCount)
+	return len(active) == 0 || slices.ContainsFunc(active, func(ledger uint32) bool {
+		return c.States[ledger-1].FindDay(day.Date).GetDrain().GetCutOff() != nil
+	})
+}
+
+// beginOnLeadLedger returns the first ledger's record of day.
 func (c *Closer) beginOnLeadLedger(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) (*pb.LedgerDay, *pb.Error) {
 	begun := buildAdvance(day, pb.DayBegun)
 	if calendar.mayAddLedgers(day.Date) {
@@ -270,16 +286,18 @@ func (c *Closer) beginOnLeadLedger(ctx context.Context, calendar *Calendar, day 
 	return c.executeOnLeadLedger(ctx, calendar, command)
 }
 
-// executeOnLeadLedger takes an advance, and returns the ledger's record of its day.
+// executeOnLeadLedger takes an advance, and returns the record of its day on the result of findFirstLedger.
 func (c *Closer) executeOnLeadLedger(ctx context.Context, calendar *Calendar, command *pb.LedgerCommand) (*pb.LedgerDay, *pb.Error) {
-	result, err := c.environment.ExecuteOnLedger(ctx, calendar.leadLedger, command)
+	advance := command.GetDay().GetAdvance()
+	first := calendar.findFirstLedger(advance.Date, advance.LedgerCount)
+	result, err := c.environment.ExecuteOnLedger(ctx, first, command)
 	if err != nil {
 		return nil, err
 	}
 	day := result.GetDay().GetDay()
-	if calendar.leadLedger != 1 {
+	if first != 1 {
 		// Ledger 1 may have extended the day after the fence of the standby ledger.
-		day.LedgerCount = max(day.LedgerCount, command.GetDay().GetAdvance().LedgerCount)
+		day.LedgerCount = max(day.LedgerCount, advance.LedgerCount)
 	}
 	return day, nil
 }
@@ -297,7 +315,7 @@ func (c *Closer) beginOnLedgers(
 		return err
 	})
 	begun.AllRefuseLaterLegs = !slices.Contains(refusesLaterLegs, false)
-	begun.HasAbsentLedger = len(calendar.UnreachableLedgers) > 0
+	begun.HasAbsentLedger = len(calendar.listActiveLedgers(day.Date, math.MaxUint32)) < len(calendar.States)
 	return begun, err
 }
 

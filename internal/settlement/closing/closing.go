@@ -4,7 +4,8 @@
 //
 //  1. Two of ledger 1, ledger 2 and shard 1 decide the date. The lead ledger logs it, and then every ledger does. Each
 //     pays its due debts, if that was asked for.
-//  2. Each ledger logs its cut-off, and then the shards date the new cycles of those ledgers with the next day.
+//  2. Each ledger logs its cut-off, which follows the end of its open legs if it pays. Then the shards date the new
+//     cycles of those ledgers with the next day.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
 //     of the day.
 //  4. Once a ledger has no open leg of the day, its statements are built from its journal, stored and sealed.
@@ -12,8 +13,8 @@
 // A cycle is whole in one day because its date is in its terms, and step 4 follows its last change on each ledger.
 // That holds whatever the shards do; the wait in step 3 only keeps the fence from refusing cycles.
 //
-// A ledger may be down. The others then take these steps without it, and it takes them after its return. The lead ledger
-// is ledger 1, or ledger 2 while ledger 1 is down. See journal/decisions/close-without-a-ledger.md.
+// A ledger may be down, or wait for a leg in doubt. The others then take these steps without it, and it takes them later.
+// The lead ledger is ledger 1, or ledger 2 while ledger 1 is down. See journal/decisions/close-without-a-ledger.md.
 package closing
 
 import (
@@ -119,7 +120,7 @@ func (c *Calendar) checkNewDate(date uint32) *pb.Error {
 	case date <= lastDate:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"date=%s, expected a date after %s, the latest close", swap.FormatDate(date), swap.FormatDate(lastDate))
-	case lastDate != 0 && c.mergeDay(lastDate).Phase < pb.DayCutOff:
+	case lastDate != 0 && c.mergeActiveDay(lastDate).Phase < pb.DayCutOff:
 		return newUnavailableError("the close of date=%s has yet to reach its cut-off", swap.FormatDate(lastDate))
 	}
 	return nil

@@ -15,14 +15,9 @@ type Mover func(
 // SetMover makes the closes of c move cash before their cut-offs.
 func (c *Closer) SetMover(mover Mover) { c.mover = mover }
 
-// payAcrossLedgers reports whether the reachable ledgers, which have all begun the close of day, may be cut off.
+// payAcrossLedgers reports whether the active ledgers, which have all begun the close of day, may be cut off.
 func (c *Closer) payAcrossLedgers(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) (isFinished bool, err *pb.Error) {
-	var ledgers []uint32
-	for index := range day.LedgerCount {
-		if calendar.isReachable(index + 1) {
-			ledgers = append(ledgers, index+1)
-		}
-	}
+	ledgers := calendar.listActiveLedgers(day.Date, day.LedgerCount)
 	payDebts := func(ledgers []uint32) *pb.Error {
 		return forEachGroup(c.environment, len(ledgers), max(len(ledgers), 1),
 			func(number uint32) *pb.Error { return c.payDueDebts(ctx, ledgers[number-1], day.Date) })

@@ -32,13 +32,14 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 }
 
 // advanceToPhase repeats its command until the ledger has reached its phase, because payments may precede a cut-off.
+// It also returns once the ledger waits for its legs.
 func (c *Closer) advanceToPhase(ctx context.Context, calendar *Calendar, ledger uint32, command *pb.LedgerDay) *pb.Error {
 	for {
 		own, err := advanceDay(ctx, c.environment, ledger, command)
 		if err != nil {
 			return err
 		}
-		if calendar.storeDay(ledger, own); own.Phase >= command.Phase {
+		if calendar.storeDay(ledger, own); own.Phase >= command.Phase || own.Drain.AwaitsLegs() {
 			return nil
 		}
 	}

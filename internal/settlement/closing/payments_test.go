@@ -547,3 +547,51 @@ func TestScheduledCloseWithPaymentsRunsDuringAnUpgrade(t *testing.T) {
 		t.Errorf("no close has begun at its scheduled time: %s", closeErr.GetMessage())
 	}
 }
+
+func TestDisputedDebtStaysInCloseOfItsValueDate(t *testing.T) {
+	for version, expected := range map[uint8]pb.ErrorCode{
+		machine.VersionBegunDatePostponement - 1: pb.ErrorCode_ERROR_CODE_UNSPECIFIED,
+		machine.VersionBegunDatePostponement:     pb.ErrorCode_ERROR_CODE_DISPUTED,
+	} {
+		f := newFixtureWithVersion(t, version)
+		f.applyText(1, `post {debtor: "alice" id: "old" creditor: "bob" amount: 1 value_date: 20821}`,
+			`hold_obligation {request_id: "hold" debtor: "alice" id: "old" party: "bob" held: true}`,
+			`amend {request_id: "earlier" debtor: "alice" id: "old" value_date: 20820}`)
+		amend := &pb.AmendCommand{RequestId: "later", Debtor: "alice", Id: "old", ValueDate: monday}
+		if err := f.applyCommand(1, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{Amend: amend}}).Error; err.GetCode() != expected {
+			t.Errorf("version=%d gives error=%v, expected code=%s", version, err, expected)
+		}
+	}
+}
+
+func TestUnpaidDebtThatCloseCouldNotPayIsExcluded(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `transfer {request_id: "more" payer: "$issuer" payee: "alice" amount: 50}`,
+		`post {debtor: "alice" id: "held" creditor: "bob" amount: 1}`,
+		`post {debtor: "alice" id: "released" creditor: "bob" amount: 2}`,
+		`post {debtor: "alice" id: "to-suspended" creditor: "carol" amount: 3}`,
+		`post {debtor: "alice" id: "to-resumed" creditor: "dave" amount: 4}`,
+		`post {debtor: "alice" id: "advanced" creditor: "bob" amount: 5 value_date: 20823}`,
+		`post {debtor: "erin" id: "unfunded" creditor: "alice" amount: 6}`,
+		`hold_obligation {request_id: "hold-1" debtor: "alice" id: "held" party: "alice" held: true}`,
+		`hold_obligation {request_id: "hold-2" debtor: "alice" id: "released" party: "alice" held: true}`,
+		`configure_account {request_id: "suspend" participant: "carol" suspended: true}`,
+		`configure_account {request_id: "suspend" participant: "dave" suspended: true}`,
+		`day {advance {date: 20822 pay_due: true ledger_count: 2}}`)
+	if _, err := f.closer.AdvanceCutOffs(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.applyText(1, `hold_obligation {request_id: "release" debtor: "alice" id: "released" party: "alice"}`,
+		`configure_account {request_id: "resume" participant: "dave" suspended: false}`,
+		`amend {request_id: "advance" debtor: "alice" id: "advanced" value_date: 20822}`)
+	f.advanceCloses()
+	f.requireStatements("0 +100 +50 -100rent 50 unpaid=1 unpaid=2 unpaid=3 unpaid=4 unpaid=5 unpaid=6", "0 +100 100")
+	for part, err := range archive.Source(f.readArchive).IterateStatements(t.Context(), []string{swap.FormatDate(monday)}, "alice") {
+		require.NoError(t, err)
+		for _, debt := range part.Unpaid {
+			if debt.IsExcluded != (debt.Debtor == "alice") {
+				t.Errorf("debt={%v}, expected is_excluded only for those of alice", debt)
+			}
+		}
+	}
+}

@@ -89,7 +89,7 @@ func buildBeginCommand(proposal *pb.CloseProposal) *pb.LedgerCommand {
 	return command
 }
 
-// beginProposedClose returns the lead ledger's record of the day that follows proposal.PreviousDate.
+// beginProposedClose returns the first ledger's record of the day that follows proposal.PreviousDate.
 func (c *Calendar) beginProposedClose(
 	ctx context.Context, environment Environment, proposal *pb.CloseProposal,
 ) (day *pb.LedgerDay, isNew bool, err *pb.Error) {
@@ -97,7 +97,7 @@ func (c *Calendar) beginProposedClose(
 	if err != nil {
 		return nil, false, err
 	}
-	result, err := environment.ExecuteOnLedger(ctx, c.leadLedger, buildBeginCommand(decided))
+	result, err := environment.ExecuteOnLedger(ctx, c.findFirstLedger(decided.Date, decided.LedgerCount), buildBeginCommand(decided))
 	if err != nil {
 		// Any Closer continues from the stored proposal, so no error may say that the call had no effect.
 		return nil, false, newUnavailableError("the close of date=%s is decided, and has yet to begin: %v", swap.FormatDate(decided.Date), err)

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	daysPerWeek = 7
 	// maxOpenDayMS after the latest cut-off, a date is closed even without a schedule, because no history expires
 	// until then. It is one day more than the default history_retention, so that a weekly command comes first.
 	maxOpenDayMS = 8 * swap.DayMS
@@ -29,29 +28,23 @@ func ValidateScheduleRequest(request *pb.SetCloseScheduleRequest) *pb.Error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"time_zone=%.64q, expected none beside a schedule, which has its own", request.TimeZone)
 	default:
-		_, err := parseSchedule(schedule)
-		return cmp.Or(err, validateTimeZone(schedule.TimeZone))
+		return cmp.Or(validateSchedule(schedule), validateTimeZone(schedule.TimeZone))
 	}
 }
 
-// parseSchedule checks all but the zone, and returns the local time of day.
-func parseSchedule(schedule *pb.CloseSchedule) (timeOfDay time.Duration, rejection *pb.Error) {
+// validateSchedule checks all but the zone.
+func validateSchedule(schedule *pb.CloseSchedule) *pb.Error {
 	const codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
-	if clock, err := time.Parse("15:04", schedule.Time); err == nil {
-		timeOfDay = time.Duration(clock.Hour())*time.Hour + time.Duration(clock.Minute())*time.Minute
-	} else if schedule.Time == "24:00" {
-		timeOfDay = 24 * time.Hour
-	}
 	// 00:00 would close a date as it begins.
-	if timeOfDay == 0 {
-		return 0, pb.NewError(codeInvalid, "time=%.16q, expected HH:MM from 00:01 to 24:00", schedule.Time)
+	if calendar.ParseTimeOfDay(schedule.Time) == 0 {
+		return pb.NewError(codeInvalid, "time=%.16q, expected HH:MM from 00:01 to 24:00", schedule.Time)
 	}
-	isInvalid := func(weekday uint32) bool { return weekday < 1 || weekday > daysPerWeek }
-	if len(schedule.Weekdays) > daysPerWeek || slices.ContainsFunc(schedule.Weekdays, isInvalid) {
-		return 0, pb.NewError(codeInvalid,
+	isInvalid := func(weekday uint32) bool { return weekday < 1 || weekday > calendar.DaysPerWeek }
+	if len(schedule.Weekdays) > calendar.DaysPerWeek || slices.ContainsFunc(schedule.Weekdays, isInvalid) {
+		return pb.NewError(codeInvalid,
 			"weekdays=%.64s, expected up to 7 numbers from 1 for Monday to 7 for Sunday", fmt.Sprint(schedule.Weekdays))
 	}
-	return timeOfDay, nil
+	return nil
 }
 
 // findDueDate returns the date to close without a command, or 0. A schedule that this machine cannot read is an error,
@@ -60,33 +53,16 @@ func findDueDate(state *pb.DayState, nowMS int64) (date uint32, err *pb.Error) {
 	if state.GetSchedule() == nil {
 		return findOverdueDate(state, nowMS), nil
 	}
-	timeOfDay, scheduleErr := parseSchedule(state.Schedule)
 	zone, zoneErr := getTimeZone(state)
-	if err := cmp.Or(scheduleErr, zoneErr); err != nil {
+	if err := cmp.Or(validateSchedule(state.Schedule), zoneErr); err != nil {
 		return findOverdueDate(state, nowMS), pb.NewError(err.Code, "the schedule closes no date: %s", err.Message)
 	}
-	return findScheduledDate(state, zone, timeOfDay, nowMS), nil
+	return calendar.FindScheduledDate(state.Schedule, zone, state.ScheduleSetAtMs, nowMS), nil
 }
 
 func findOverdueDate(state *pb.DayState, nowMS int64) uint32 {
 	if last := state.GetLastDay(); last.GetPhase() == pb.DayClosed && nowMS >= last.CutOffAtMs+maxOpenDayMS {
 		return uint32(nowMS/swap.DayMS) - endedDateAge
-	}
-	return 0
-}
-
-// findScheduledDate returns the latest date whose cut-off has passed since the schedule was set, or 0.
-func findScheduledDate(state *pb.DayState, zone *pb.TimeZone, timeOfDay time.Duration, nowMS int64) uint32 {
-	weekdays := state.Schedule.Weekdays
-	for date := uint32(nowMS/swap.DayMS) + 1; date > 0; date-- {
-		cutOffMS := calendar.ConvertLocalTime(zone, date, timeOfDay.Milliseconds())
-		weekday := uint32(time.UnixMilli(int64(date)*swap.DayMS).UTC().Weekday()+daysPerWeek-1)%daysPerWeek + 1
-		if cutOffMS < state.ScheduleSetAtMs {
-			break
-		}
-		if cutOffMS <= nowMS && (len(weekdays) == 0 || slices.Contains(weekdays, weekday)) {
-			return date
-		}
 	}
 	return 0
 }

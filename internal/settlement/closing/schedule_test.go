@@ -140,3 +140,40 @@ func TestConfirmationOfAnEarlierTimeGapConfirmsNoLaterOne(t *testing.T) {
 	}
 	f.requireCloseAwaitsConfirmation()
 }
+
+func (f *fixture) scheduleMidnightClose() {
+	f.runUntil(startTimeMS + hourMS)
+	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "24:00" pay_due: true}}}`)
+	f.advanceCloses()
+}
+
+func TestNextValueDateWaitsForCloseAtMidnight(t *testing.T) {
+	const midnightMS = startTimeMS + swap.DayMS
+	for version, expected := range map[uint8][]string{
+		machine.VersionAwaitedCloses - 1: {"debt=100", "posted=10"},
+		machine.VersionAwaitedCloses:     {"deferred=100", "posted=10"},
+	} {
+		f := newFixtureWithVersion(t, version)
+		f.scheduleMidnightClose()
+		f.applyText(2, `post {debtor: "bob" id: "deferred" creditor: "carol" amount: 100 value_date: 20823 urgent: true}`,
+			`transfer {request_id: "dave" payer: "$issuer" payee: "dave" amount: 5}`,
+			`post {debtor: "dave" id: "funded" creditor: "carol" amount: 5 value_date: 20823 urgent: true}`)
+		f.runUntil(midnightMS)
+		f.restartLedger(2)
+		f.applyText(2, `post {debtor: "bob" id: "posted" creditor: "carol" amount: 10 value_date: 20823 urgent: true}`)
+		f.advanceCloses()
+		f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+		f.runUntil(midnightMS + 1000)
+		f.requireOpenDebts(2, expected...)
+	}
+}
+
+func TestNextValueDateStartsIfScheduledCloseDoesNotBegin(t *testing.T) {
+	f := newFixture(t)
+	f.scheduleMidnightClose()
+	f.runUntil(startTimeMS + swap.DayMS)
+	f.applyText(2, `post {debtor: "bob" id: "urgent" creditor: "carol" amount: 10 value_date: 20823 urgent: true}`)
+	f.requireOpenDebts(2, "debt=100", "urgent=10")
+	f.runUntil(f.timeMS + 5*60_000)
+	f.requireOpenDebts(2, "debt=100")
+}

@@ -38,7 +38,9 @@ func (c *Closer) finishDays(ctx context.Context, calendar *Calendar, unclosed []
 		return err
 	}
 	c.failures = append(c.failures, make([]statementFailure, max(len(calendar.States)-len(c.failures), 0))...)
-	return cmp.Or(c.forEachLedger(calendar, fenced[len(fenced)-1], maxConcurrentLedgers, func(ledger uint32) *pb.Error {
+	// A ledger that is not active for a later day still seals the first.
+	covered := &pb.LedgerDay{Date: fenced[0].Date, LedgerCount: fenced[len(fenced)-1].LedgerCount}
+	return cmp.Or(c.forEachLedger(calendar, covered, maxConcurrentLedgers, func(ledger uint32) *pb.Error {
 		for _, day := range fenced {
 			if own := calendar.States[ledger-1].FindDay(day.Date); own.GetPhase() == pb.DayFenced {
 				return c.sealDay(ctx, calendar, ledger, own)
@@ -50,7 +52,7 @@ func (c *Closer) finishDays(ctx context.Context, calendar *Calendar, unclosed []
 
 func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
 	lead := calendar.GetLeadState()
-	if first := lead.FindDay(day.Date); first.GetPhase() < pb.DayFenced {
+	if first := calendar.States[calendar.findFirstLedger(day.Date, day.LedgerCount)-1].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
 		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
 			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
 				return err

@@ -46,8 +46,8 @@ func getTimeZone(state *pb.DayState) (*pb.TimeZone, *pb.Error) {
 	return state.GetTimeZone(), nil
 }
 
-// publishTimeZone has ledger 1 store the offsets of the calendar's zone, and copies its revision to each other ledger
-// that has answered. Unless reloadsOffsets, it keeps stored offsets that differ from this machine's data.
+// publishTimeZone has ledger 1 store the calendar's offsets and paying schedule, and copies their revision to each other
+// ledger that has answered. Unless reloadsOffsets, it keeps stored offsets that differ from this machine's data.
 func (c *Calendar) publishTimeZone(ctx context.Context, environment Environment, reloadsOffsets bool) *pb.Error {
 	first := c.States[0]
 	if first == nil || c.minVersion < machine.VersionCalendarTimeZone {
@@ -59,19 +59,26 @@ func (c *Calendar) publishTimeZone(ctx context.Context, environment Environment,
 		return result.GetDuplicate(), err
 	}
 	zone := first.TimeZone
+	current := &pb.TimeZone{Name: zone.GetName(), Offsets: zone.GetOffsets()}
 	if name := first.GetTimeZoneName(); reloadsOffsets || name != zone.GetName() {
 		// findDueDate reports a zone that this machine lacks.
-		if loaded, err := loadTimeZone(name); err == nil && !calendar.HasEqualRules(loaded, zone) {
-			for _, state := range c.States {
-				loaded.Revision = max(loaded.Revision, state.GetTimeZone().GetRevision()+1)
-			}
-			if isReplaced, err := storeZone(1, loaded); err != nil {
-				return err
-			} else if isReplaced {
-				return newUnavailableError("another gateway has stored revision=%d of the time zone", loaded.Revision)
-			}
-			zone = loaded
+		if loaded, err := loadTimeZone(name); err == nil {
+			current = loaded
 		}
+	}
+	if first.Schedule.GetPayDue() && c.minVersion >= machine.VersionAwaitedCloses {
+		current.PayingSchedule = first.Schedule
+	}
+	if !calendar.HasEqualRules(current, zone) {
+		for _, state := range c.States {
+			current.Revision = max(current.Revision, state.GetTimeZone().GetRevision()+1)
+		}
+		if isReplaced, err := storeZone(1, current); err != nil {
+			return err
+		} else if isReplaced {
+			return newUnavailableError("another gateway has stored revision=%d of the time zone", current.Revision)
+		}
+		zone = current
 	}
 	return forEachGroup(environment, len(c.States), len(c.States), func(ledger uint32) (err *pb.Error) {
 		if state := c.States[ledger-1]; ledger > 1 && state != nil && state.TimeZone.GetRevision() < zone.GetRevision() {

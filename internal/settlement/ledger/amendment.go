@@ -131,8 +131,10 @@ func (l *Ledger) reportObligation(reported debts.Ref) *pb.LedgerResult {
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
 }
 
-// isPostponement reports whether valueDate, which may be 0, would make target nettable later than it is now.
+// isPostponement reports whether valueDate, which may be 0, would make target nettable later than it is now, or take
+// it out of the close of an earlier date.
 func (l *Ledger) isPostponement(target debts.Ref, valueDate uint32) bool {
-	dueAtMS := target.GetAttributes().DueAtMS
-	return l.getDueTimeMS(valueDate) > max(dueAtMS, l.timeMS)
+	attributes := target.GetAttributes()
+	return l.getDueTimeMS(valueDate) > max(attributes.DueAtMS, l.timeMS) ||
+		l.version >= machine.VersionBegunDatePostponement && valueDate > attributes.ValueDate
 }

@@ -83,6 +83,7 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		TimeZone: previous.GetTimeZone(), UnscheduledTimeZone: previous.GetUnscheduledTimeZone(),
 		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(), MovedArchiveCursor: previous.GetMovedArchiveCursor(),
 		CloseProposal: previous.GetCloseProposal(), CalendarCopy: previous.GetCalendarCopy(),
+		AwaitedClose: previous.GetAwaitedClose(),
 	}
 	return l.days
 }
@@ -110,7 +111,8 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	day := l.replaceDay(command.Date)
 	previousPhase := day.Phase
 	if previousPhase < pb.DayCutOff && day.PayDue && l.version >= machine.VersionCloseDebtQueue {
-		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff
+		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff ||
+			l.version >= machine.VersionDrainedCutOff && command.Phase >= pb.DayCutOff && !command.SkipsPayments
 		// A repeated cut-off follows the repetition of its payments.
 		switch {
 		case !day.PaysAtCutOff || command.Phase < pb.DayCutOff || command.IsReapplied:
@@ -143,6 +145,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.GetLastSequence()
+		day.Drain = nil
 		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= machine.VersionLaterLegRefusal
 		day.HasAbsentLedger = command.HasAbsentLedger && l.version >= machine.VersionLedgerBusinessDates
 		if l.version >= machine.VersionCutOffLedgerCount {
@@ -155,6 +158,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 		}))
 	}
 	if day.Phase >= pb.DayFenced {
+		day.UnpaidDebtors = nil
 		l.fenceDay(day.Date)
 	}
 }
@@ -177,6 +181,9 @@ func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResu
 	}
 	state := l.replaceDayState()
 	state.Days = append(state.Days, day)
+	if day.PayDue && l.timeMS < l.getDueTimeMS(day.Date+1) {
+		l.awaitClose(day.Date)
+	}
 	if storesAction || command.IsReapplied {
 		l.addCloseAction(day)
 	}

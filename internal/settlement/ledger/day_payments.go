@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -60,16 +61,31 @@ func (l *Ledger) requestPaymentRound(date uint32) *pb.LedgerResult {
 }
 
 // finishPaymentRequests runs at the end of each entry, without workers and after removeClosedObligations.
-func (l *Ledger) finishPaymentRequests() {
-	request := l.round
+func (l *Ledger) finishPaymentRequests(previousTimeMS int64) {
+	request, isRequested := l.round, l.round.date != 0
 	l.round = roundRequest{}
 	l.dropEndedPayments()
+	if cutOff := l.continueDrain(previousTimeMS); cutOff != nil && request.cutOff == nil {
+		request = roundRequest{date: cutOff.Date, cutOff: cutOff}
+	}
 	if request.date == 0 || l.days.FindDay(request.date).Phase != pb.DayBegun {
 		return
 	}
-	if isFinished := l.isPausedByOperator() || l.runPaymentRound(request.date); isFinished && request.cutOff != nil {
-		l.moveDayToPhase(l.replaceDay(request.date), request.cutOff)
-		l.dropEndedPayments()
+	isPaying := !l.isPausedByOperator()
+	isFinished := !isPaying || (isRequested || !l.hasGrantedLegs()) && l.runPaymentRound(request.date)
+	switch drains := isPaying && l.version >= machine.VersionDrainedCutOff; {
+	case request.cutOff == nil:
+	case drains && l.hasGrantedLegs():
+		l.drainLegs(request.cutOff)
+	case isFinished:
+		day := l.replaceDay(request.date)
+		if drains {
+			day.HasPaidDue, day.UnpaidDebtors = true, l.listUnpaidDebtors(day.Date)
+		}
+		l.moveDayToPhase(day, request.cutOff)
+		if l.dropEndedPayments(); drains {
+			l.recheckAllQueues()
+		}
 	}
 }
 

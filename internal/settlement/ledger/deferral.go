@@ -38,7 +38,7 @@ func (l *Ledger) AttachRows(rows machine.RowStore) { l.deferred.AttachRows(rows)
 
 // HasReleaseBacklog reports whether a deferred obligation is due, and memory has capacity for it.
 func (l *Ledger) HasReleaseBacklog() bool {
-	return l.deferred.MayHaveDue(l.timeMS) && l.debts.GetOpenCount() < maxReleasedCount
+	return l.deferred.MayHaveDue(l.getReleaseTimeMS()) && l.debts.GetOpenCount() < maxReleasedCount
 }
 
 // EncodeReleaseRequest returns the request with which a leader that HasReleaseBacklog releases count obligations.
@@ -99,7 +99,8 @@ func (l *Ledger) releaseObligations(maxCount int) {
 	if maxCount == 0 || !l.HasReleaseBacklog() {
 		return
 	}
-	requireReadable(l.deferred.TakeDue(l.timeMS, min(maxCount, maxReleasedCount-l.debts.GetOpenCount()), func(released []debts.Stored) {
+	maxCount = min(maxCount, maxReleasedCount-l.debts.GetOpenCount())
+	requireReadable(l.deferred.TakeDue(l.getReleaseTimeMS(), maxCount, func(released []debts.Stored) {
 		l.debts.ReleaseObligations(released, &l.accounts, func(change *journal.ObligationChange) {
 			l.scheduleRecheck(int32(change.Debtor))
 			l.records.writer.AddObligation(change)

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -288,6 +289,9 @@ func (f *fixture) requireNothingPayableIntraday() {
 			!accounts[debt.Creditor].Suspended && (debt.Urgent || debtor.Settings.GetIntradayPayments() && !first[debt.Debtor].GetUrgent()) {
 			first[debt.Debtor] = debt
 		}
+	}
+	if awaited := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{}}}).Day.State.AwaitedClose; awaited != nil {
+		maps.DeleteFunc(first, func(_ string, debt *pb.Obligation) bool { return debt.ValueDate > swap.FormatDate(awaited.Date) })
 	}
 	for debtor, debt := range first {
 		account, last := accounts[debtor], debt

@@ -190,6 +190,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.revocations.AdvanceTime(l.version, l.timeMS, entry.TimeMS)
 	l.recordTimeGap(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)
+	l.updateAwaitedClose(previousTimeMS)
 	l.markObligationsDue()
 	l.markMissedDeadlines()
 	l.expirePauseLease()
@@ -215,7 +216,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.removeClosedObligations()
 	l.exchangeDeferredDebts(previousTimeMS)
 	l.runIntradayRound()
-	l.finishPaymentRequests()
+	l.finishPaymentRequests(previousTimeMS)
 	if len(l.notices) > 0 {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil

@@ -47,7 +47,11 @@ func (b *paymentBook) FindNextDebt(debtor int32, afterRank uint64) (clearing.Deb
 	if index == compact.None {
 		return clearing.Debt{}, false
 	}
-	source := partition.GetObligation(index).GetRecord()
+	found := partition.GetObligation(index)
+	if b.kind == debts.IndexIntraday && l.awaitsClose(found) {
+		return clearing.Debt{}, false
+	}
+	source := found.GetRecord()
 	debt := describeDebt(source)
 	debt.Index = index
 	if b.kind == debts.IndexIntraday && !source.IsUrgent() {

@@ -122,16 +122,21 @@ func (l *Ledger) mayHaveMissedLockReport(state *swaps.Swap) bool {
 // checkLeg finds the pair of a resolved leg, and returns why the leg cannot be granted
 // now, if it cannot. earmarkedCash belongs to legs that are ahead in the payer's
 // queue. The reason is CONTENTION only if the leg would fit after other cycles release their reservations.
-func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash int64) pb.RefusalReason {
+func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash int64) (reason pb.RefusalReason) {
 	switch {
 	case !l.acceptsBusinessDate(state.BusinessDate):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case l.paused || l.awaitsCompletion || l.isRetired():
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
 	case target.IsCashLeg():
-		return l.checkCashLeg(state, target, earmarkedCash)
+		reason = l.checkCashLeg(state, target, earmarkedCash)
+	default:
+		reason = l.checkFundsAndDebts(state, target, earmarkedCash, l.accounts.GetCashReserve(target.Payer))
 	}
-	return l.checkFundsAndDebts(state, target, earmarkedCash, l.accounts.GetCashReserve(target.Payer))
+	if reason != noRefusal {
+		return reason
+	}
+	return l.checkLegDuringClose(state, target)
 }
 
 // checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg, which leaves keptCash to its payer.

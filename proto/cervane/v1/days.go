@@ -70,3 +70,8 @@ func NewDayCommand(command *DayCommand) *LedgerCommand {
 func NewAdvanceCommand(day *LedgerDay) *LedgerCommand {
 	return NewDayCommand(&DayCommand{Kind: &DayCommand_Advance{Advance: day}})
 }
+
+// AwaitsLegs reports whether the cut-off waits for granted legs. d may be nil.
+func (d *LegDrain) AwaitsLegs() bool {
+	return d.GetCutOff() != nil || d.GetAwaitedFirstTimeoutMs() != 0
+}

@@ -55,3 +55,14 @@ func (t *Deadlines) TakeDueSwaps(table *Table, timeMS int64) (due []*Swap) {
 	})
 	return slices.Compact(due)
 }
+
+// FindGrantedTimeouts returns the range of the first timeouts of the swaps with a granted leg, or NoDeadline and 0.
+func (t *Table) FindGrantedTimeouts() (earliestMS, latestMS int64) {
+	earliestMS = NoDeadline
+	for index := range t.records.GetSlotCount() {
+		if state := t.records.Get(index); state.HasAttempt() && state.HasGrantedLeg() {
+			earliestMS, latestMS = min(earliestMS, state.FirstTimeoutMS), max(latestMS, state.FirstTimeoutMS)
+		}
+	}
+	return earliestMS, latestMS
+}

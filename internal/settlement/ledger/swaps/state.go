@@ -123,6 +123,11 @@ type Swap struct {
 // HasAttempt is false for a free record, and for a submission that has only a refusal marker.
 func (s *Swap) HasAttempt() bool { return s.HopCount > 0 }
 
+// HasGrantedLeg reports whether a leg holds funds or obligations.
+func (s *Swap) HasGrantedLeg() bool {
+	return s.LegsByState[pb.LegReserved]|s.LegsByState[pb.LegLocked] != 0
+}
+
 // MoveLeg sets the state of one of the legs.
 func (s *Swap) MoveLeg(target *Leg, legState pb.LegState) {
 	bit := target.GetBit()
