@@ -169,3 +169,21 @@ func TestDueDepositCoversAWaitingTrade(t *testing.T) {
 		t.Fatalf("due_deposits=%v, expected due=70 and deposit=1070", deposits)
 	}
 }
+
+func TestSettledTradeHasPaidItsSecondSide(t *testing.T) {
+	t.Parallel()
+	m := startMarket(t, "replica_count=1", "finder_count=0", "ledger.1.commit_delay=2ms", "ledger.2.commit_delay=200ms")
+	m.ApplyWrites(t, apitest.NewDeposit(1, "alice", "alice", 300), apitest.NewDeposit(2, "bob", "bob", 300))
+	for index := range int64(3) {
+		key := &pb.TradeKey{Ledger: 1, Counterparty: "bob", Id: fmt.Sprint("fx-", index)}
+		for trade := m.postTrade(key.Id, 100, 100, 0).Trade; trade.State != pb.TradeSettled; {
+			var err error
+			trade, err = m.alice.GetTrade(t.Context(), key)
+			require.NoError(t, err)
+		}
+		if account, err := m.alice.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 2}); account.GetBalance() != 100*(index+1) {
+			t.Fatalf("after %d SETTLED trades, account={%v} and error=%v, expected 100 for each", index+1, account, err)
+		}
+	}
+	m.RequireAudit(t)
+}
