@@ -93,6 +93,10 @@ func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *
 	first := &m.outcome.Submission
 	record.DecodeSubmission(first)
 	conflict := checkRepetition(submission, first.Amount, first.NoWait, first.ComputeDigest())
+	if conflict != nil && submission.ComputeRequestDigest() == first.ComputeRequestDigest() {
+		// A repeated move has another provider.
+		conflict = nil
+	}
 	return &pb.SubmissionResult{
 		Error: conflict, Duplicate: conflict == nil, Provisional: conflict != nil && m.mayBeWithdrawn(record),
 	}
@@ -119,6 +123,9 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 		// The gateway then asks with a query, which does not delay the log.
 		unread := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"submission_id=%q has an outcome that shard=%d has not read", submission.ID, m.shard)
+		if m.isRepeatedMove(submission) {
+			return &pb.SubmissionResult{Error: unread}
+		}
 		return &pb.SubmissionResult{Error: cmp.Or(checkRepetition(submission, amount, noWait, used.Digest), unread)}
 	default:
 		record := m.history.GetRecord(machine.StreamEvents, used.Cursor)

@@ -3,6 +3,7 @@ package outcome
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -35,6 +36,16 @@ func classifyConflict(shardDigest uint64) binding {
 		return bindingLost
 	}
 	return bindingOther
+}
+
+// isRivalOnShard takes the digest and the cycle that a shard has for the waiter's ID. The digest of a requested move
+// includes its provider. Once that move has expired, only the shard's answer to a submission compares the requests.
+func (w *waiter) isRivalOnShard(digest uint64, cycle *pb.Cycle) bool {
+	if digest == 0 || digest == w.computeDigest() {
+		return false
+	}
+	submission := w.buildSubmission()
+	return !swap.IsRequestedMove(submission) || wire.IsLostCycleDigest(digest) || !swap.MatchesSubmission(cycle, submission)
 }
 
 // recordConflictLocked has the next check read the waiter's ledgers. err is the shard's own error, or nil.

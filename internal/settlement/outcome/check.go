@@ -109,7 +109,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 		t.adoptAwaitedRefunds(ctx, round, chunk, cycles)
 		var unknown []*waiter
 		for index, pending := range chunk {
-			if index < len(digests) && digests[index] != 0 && digests[index] != pending.computeDigest() {
+			if index < min(len(digests), len(cycles)) && pending.isRivalOnShard(digests[index], cycles[index]) {
 				t.recordConflict(pending, classifyConflict(digests[index]))
 			}
 			switch binding, isRecent := t.getBinding(pending), t.getAge(pending) < 2*shardTimeout; {
@@ -197,6 +197,7 @@ func (t *Tracker) newDerivation(pending *waiter) *derivation {
 	submission := pending.buildSubmission()
 	return &derivation{submissionID: pending.id, ledgers: listLedgers(submission), contentQuery: contentQuery{
 		submission: submission, digest: pending.computeDigest(), shard: uint32(t.config.Shard), binding: t.getBinding(pending),
+		attemptDigest: pending.decodeSubmission().ComputeMarkerDigest(),
 	}}
 }
 

@@ -16,6 +16,8 @@ type contentQuery struct {
 	// digest and shard are those of its markers.
 	digest uint64
 	shard  uint32
+	// attemptDigest is what a shard would send to the ledgers. It differs from digest only for a requested move.
+	attemptDigest uint64
 	// binding is what the shard has said about the ID.
 	binding binding
 
@@ -80,6 +82,11 @@ func (d *derivation) isRivalRecord(ledger uint32, view swap.LedgerView) bool {
 	switch {
 	case !slices.Contains(d.ledgers, ledger):
 		return true
+	case swap.IsRequestedMove(d.submission) && record.Expired:
+		// The same request may have had another provider, which only the shard can tell.
+		return d.binding == bindingOther && record.SubmissionDigest != d.attemptDigest
+	case swap.IsRequestedMove(d.submission):
+		return !swap.MatchesSubmission(swap.DeriveCycle(d.submissionID, ledgerViews{ledger: view}), d.submission)
 	case len(record.SettledDigests) == 1:
 		return record.SettledDigests[0] != d.digest
 	case record.SubmissionDigest != 0:
@@ -96,7 +103,7 @@ func (d *derivation) isRivalRecord(ledger uint32, view swap.LedgerView) bool {
 // deriveExpiredCycle returns the outcome of a submission whose history has expired on one of ownViews, or nil.
 // A ledger keeps the final state of its legs for as long as the used ID.
 func (d *derivation) deriveExpiredCycle(ownViews ledgerViews) *pb.Cycle {
-	if !hasRecord(ownViews, func(record *pb.SubmissionRecord) bool { return record.SubmissionDigest == d.digest }) {
+	if !hasRecord(ownViews, func(record *pb.SubmissionRecord) bool { return record.SubmissionDigest == d.attemptDigest }) {
 		return nil
 	}
 	ledgerCounts := map[pb.CycleStatus]int{}

@@ -265,7 +265,7 @@ func (t *Tracker) deliverOutcomeLocked(outcome *wire.Outcome, idHash uint64, now
 		// A shard of release 0.4.0 withdraws an accepted cycle for a gateway's refusal of other content.
 		case pending.binding == bindingAccepted && outcome.Reason != swap.ReasonAbandoned:
 			t.deliverResultLocked(pending, t.renderer.renderResult(outcome), now)
-		case outcome.ComputeMarkerDigest() == pending.computeDigest():
+		case outcome.ComputeRequestDigest() == pending.computeDigest():
 			t.answerLocked(pending, t.renderer.BuildCycle(outcome), nil, now)
 		default:
 			t.recordConflictLocked(pending, bindingOther, nil)

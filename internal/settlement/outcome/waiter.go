@@ -71,7 +71,7 @@ func (w *waiter) decodeSubmission() *wire.Submission {
 
 func (w *waiter) buildSubmission() *pb.CycleSubmission { return w.decodeSubmission().BuildMessage() }
 
-func (w *waiter) computeDigest() uint64 { return w.decodeSubmission().ComputeMarkerDigest() }
+func (w *waiter) computeDigest() uint64 { return w.decodeSubmission().ComputeRequestDigest() }
 
 // Batch collects one client's submissions for one shard.
 type Batch struct {

@@ -44,9 +44,18 @@ func (s *Submission) ComputeMoveDigest() (digest uint64, isRequestedMove bool) {
 	return 0, false
 }
 
-// ComputeMarkerDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.
+// ComputeMarkerDigest covers what a shard compares. It is stored, and is not 0.
 func (s *Submission) ComputeMarkerDigest() uint64 {
 	return BuildMarkerDigest(s.ComputeDigest(), s.NoWait)
+}
+
+// ComputeRequestDigest returns the digest with which a gateway marks and compares the request of a client. It is
+// ComputeMarkerDigest, except that every repetition of a requested move has the same one.
+func (s *Submission) ComputeRequestDigest() uint64 {
+	if digest, isRequestedMove := s.ComputeMoveDigest(); isRequestedMove {
+		return BuildMarkerDigest(digest, false)
+	}
+	return s.ComputeMarkerDigest()
 }
 
 // BuildMarkerDigest is ComputeMarkerDigest for a result of ComputeDigest.
