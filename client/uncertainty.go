@@ -55,6 +55,8 @@ func markResent(message any) {
 		}
 	case *pb.ConfigureParticipantResponse:
 		result.Resent = len(result.DuplicateLedgers) > 0
+	case *pb.Cycle:
+		result.Resent = result.Duplicate
 	case *pb.PauseLedgerResponse:
 		result.Resent = result.Duplicate
 	case *pb.RemoveMemberResponse:

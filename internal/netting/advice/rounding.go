@@ -21,6 +21,9 @@ func RoundDown(amount int64) int64 {
 	return amount - amount%getGridStep(amount)
 }
 
+// ConcealFunds returns what another participant may learn of an account's funds.
+func ConcealFunds(funds int64) int64 { return RoundDown(roundToVisibleBits(funds)) }
+
 // RoundUp rounds amount up to two significant decimal digits.
 func RoundUp(amount int64) int64 {
 	amount = min(amount, maxSum)

@@ -69,8 +69,14 @@ func newAccountMoveCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return requestID.explainError(err)
 		}
+		kind := requestID.classifyDuplicate(cycle.GetDuplicate(), cycle.GetResent())
+		cycle.Duplicate, cycle.Resent = nil, nil
 		printCycle := func() error {
-			return printResult(command, cycle, func(writer io.Writer) { writeCycle(s, writer, cycle) })
+			writeText := func(writer io.Writer) { writeCycle(s, writer, cycle) }
+			if kind != notDuplicate && cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+				return printDuplicate(s, cycle, kind, writeText)
+			}
+			return printResult(command, cycle, writeText)
 		}
 		status := formatEnum(cycle.Status, "CYCLE_STATUS_")
 		switch {
@@ -106,13 +112,13 @@ func newAccountLiquidityCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func writeLiquidity(s *session, writer io.Writer, ledgers []*pb.LedgerLiquidity) {
-	writeCells(writer, "LEDGER", "CURRENCY", "PROVIDER", "AVAILABLE", "LARGEST MOVE", "LIMIT", "PROVIDED")
+	writeCells(writer, "LEDGER", "CURRENCY", "PROVIDER", "AVAILABLE", "LARGEST MOVE", "FROM", "LIMIT", "PROVIDED")
 	for _, source := range ledgers {
 		format := func(amount int64) string { return s.formatAmount(source.Ledger, amount) }
 		currency := s.getCurrency(source.Ledger)
-		writeCells(writer, source.Ledger, currency, "(all)", format(source.Available), format(source.LargestAvailable), "-", "-")
+		writeCells(writer, source.Ledger, currency, "(all)", format(source.Available), format(source.LargestAvailable), source.LargestFromLedgers, "-", "-")
 		for _, provider := range source.Providers {
-			writeCells(writer, source.Ledger, currency, provider.Participant, format(provider.Available), "-",
+			writeCells(writer, source.Ledger, currency, provider.Participant, format(provider.Available), "-", "-",
 				format(provider.Limit), format(provider.Provided))
 		}
 	}

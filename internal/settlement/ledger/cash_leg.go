@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/ledger/trades"
@@ -27,8 +28,9 @@ type cashLegState struct {
 	providerUses map[int32]providerUse
 	// automaticCount and alwaysCount are those of pb.LiquidityResult.
 	automaticCount, alwaysCount int
-	// leases is keyed by job. Its values are never modified.
+	// leases is keyed by job, and providerHolds by submission ID. Their values are never modified.
 	leases            map[string]*pb.JobLease
+	providerHolds     map[string]*pb.ProviderHold
 	trades            *trades.Table
 	lastTradeSequence uint64
 	// retiredLedgers is that of pb.CashLegState. It is replaced, never modified.
@@ -36,7 +38,9 @@ type cashLegState struct {
 }
 
 func newCashLegState() cashLegState {
-	return cashLegState{providerUses: map[int32]providerUse{}, leases: map[string]*pb.JobLease{}, trades: trades.NewTable()}
+	return cashLegState{
+		providerUses: map[int32]providerUse{}, leases: map[string]*pb.JobLease{}, providerHolds: map[string]*pb.ProviderHold{}, trades: trades.NewTable(),
+	}
 }
 
 // parseCashLeg is parseLeg for allocations that pass IsCashLeg.
@@ -122,6 +126,7 @@ func (l *Ledger) emitCashLeg(state *swaps.Swap, source *swaps.Leg, transition le
 	switch purpose := swap.ParsePurposeID(id); {
 	case !isNew && source.IsGranted():
 	case purpose.TradeId == "":
+		delete(l.cashLegs.providerHolds, l.swaps.GetSubmissionID(state))
 		l.applyMoveLeg(source, purpose, state.Amount)
 	case l.keepsTrade(state):
 		l.applyTradeLeg(source, purpose)
@@ -135,6 +140,10 @@ func (l *Ledger) leaseJob(command *pb.JobLease) *pb.LedgerResult {
 	}
 	if current := l.cashLegs.leases[command.Job]; current.GetUntilMs() > l.timeMS && current.Holder != command.Holder {
 		return &pb.LedgerResult{Duplicate: true}
+	}
+	if command.Releases && l.version >= machine.VersionLeaseRelease {
+		delete(l.cashLegs.leases, command.Job)
+		return accepted
 	}
 	l.cashLegs.leases[command.Job] = &pb.JobLease{Job: command.Job, Holder: command.Holder, UntilMs: l.timeMS + swap.JobLeaseMS}
 	return accepted
@@ -151,6 +160,9 @@ func (l *Ledger) captureCashLegs() func() *pb.CashLegState {
 	}
 	for _, job := range slices.Sorted(maps.Keys(l.cashLegs.leases)) {
 		state.Leases = append(state.Leases, l.cashLegs.leases[job])
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.cashLegs.providerHolds)) {
+		state.ProviderHolds = append(state.ProviderHolds, l.cashLegs.providerHolds[id])
 	}
 	return func() *pb.CashLegState {
 		if state.Trades = slices.Collect(view.ListTrades(0)); state.SizeVT() == 0 {
@@ -171,6 +183,9 @@ func (l *Ledger) loadCashLegs(state *pb.CashLegState) {
 	}
 	for _, lease := range state.GetLeases() {
 		l.cashLegs.leases[lease.Job] = lease
+	}
+	for _, hold := range state.GetProviderHolds() {
+		l.cashLegs.providerHolds[hold.SubmissionId] = hold
 	}
 	for _, trade := range state.GetTrades() {
 		l.cashLegs.trades.StoreTrade(trade)

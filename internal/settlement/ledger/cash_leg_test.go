@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const (
@@ -267,6 +268,75 @@ func TestCancelledInstructionIsNeverMatched(t *testing.T) {
 	}
 }
 
+func TestPostOfACancelledTradeIsRejectedAfterExpiry(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint8]pb.ErrorCode{
+		machine.VersionTradePosters - 1: codeSuccess, machine.VersionTradePosters: pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED,
+	} {
+		for poster, other := range map[string]string{"alice": "bob", "bob": "alice"} {
+			f := newFundedFixtureInVersion(t, version)
+			f.requireAccepted(buildTradePost(poster))
+			f.requireAccepted(f.buildTradeCancellation(poster, other, false))
+			f.expireAllHistory()
+			f.expectCode(buildTradePost(other), expected)
+			if result := f.requireAccepted(buildTradePost(poster)); !result.Duplicate || result.Trade.State != pb.TradeCancelled {
+				t.Errorf("version=%d gives result={%v}, expected a duplicate of the cancelled trade", version, result)
+			}
+		}
+	}
+}
+
+func TestHeldProviderIsLeftToItsMove(t *testing.T) {
+	t.Parallel()
+	buildHold := func(id string, amount int64) *pb.LedgerCommand {
+		hold := &pb.HoldProviderCommand{SubmissionId: id, Amount: amount, Candidates: []string{"unknown", "alice", "bank"}}
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_HoldProvider{HoldProvider: hold}}
+	}
+	newFundedFixtureInVersion(t, machine.VersionProviderHolds-1).expectCode(buildHold("first", 1), codeInvalid)
+	f := newFundedFixture(t)
+	f.depositFunds("bank", 1000)
+	f.changeMoveSettings("bank", &pb.AccountSettings{ProviderLimit: new(int64(100))})
+	expectHold := func(id string, amount int64, expectedProvider string, expectedAvailable int64) {
+		t.Helper()
+		provider := f.requireAccepted(buildHold(id, amount)).Provider
+		if available := f.readLiquidity(&pb.LiquidityQuery{}).Providers[0].Available; provider != expectedProvider || available != expectedAvailable {
+			t.Fatalf("id=%q has provider=%q and leaves available=%d, expected %q and %d", id, provider, available, expectedProvider, expectedAvailable)
+		}
+		f.requireStableSnapshot()
+	}
+	expectHold("first", 60, "bank", 40)
+	expectHold("first", 60, "bank", 40)
+	expectHold("second", 41, "", 40)
+	f.expectReason(buildCashLeg("first", "bank", "carol", 60, &pb.LegPurpose{PayerRole: roleProvider, PayeeRole: roleRequester}), unrefused)
+	expectHold("released", 40, "bank", 0)
+	expectHold("released", 0, "", 40)
+	expectHold("expired", 40, "bank", 0)
+	f.advanceTo(f.timeMS + swap.JobLeaseMS)
+	expectHold("last", 30, "bank", 10)
+}
+
+func TestFullTradeTableTakesMatchesAndOtherParties(t *testing.T) {
+	t.Parallel()
+	longtest.SkipIfShort(t)
+	const partyCount, postedCount, overloaded = 4, 250_000, pb.ErrorCode_ERROR_CODE_OVERLOADED
+	buildPost := func(party string, index int) *pb.LedgerCommand {
+		post := buildTradePost("alice")
+		post.GetPostTrade().Party, post.GetPostTrade().Id = party, fmt.Sprint(index)
+		return post
+	}
+	f := newFundedFixtureInVersion(t, machine.VersionTradeShare-1)
+	f.requireAccepted(buildTradePost("alice"))
+	for index := range partyCount*postedCount - 1 {
+		f.requireAccepted(buildPost(fmt.Sprint("filler-", index%partyCount), index))
+	}
+	f.expectCode(buildTradePost("bob"), overloaded)
+	f.expectCode(buildPost("carol", 0), overloaded)
+	f.version = machine.VersionTradeShare
+	f.requireAccepted(buildTradePost("bob"))
+	f.requireAccepted(buildPost("carol", 0))
+	f.expectCode(buildPost(fmt.Sprint("filler-", partyCount-1), -1), overloaded)
+}
+
 func TestRejectedTradeStaysRejected(t *testing.T) {
 	t.Parallel()
 	f, rejected := newFundedFixture(t), buildTradePost("alice")
@@ -356,6 +426,21 @@ func TestJobLeaseHasOneHolder(t *testing.T) {
 	requireHeld("first", true)
 	f.advanceTo(startMS + swap.JobLeaseMS)
 	requireHeld("second", true)
+}
+
+func TestOnlyTheHolderReleasesAJobLease(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint8{machine.VersionLeaseRelease - 1, machine.VersionLeaseRelease} {
+		f := newFundedFixtureInVersion(t, version)
+		isAccepted := func(holder string, releases bool) bool {
+			lease := &pb.JobLease{Job: "moves", Holder: holder, Releases: releases}
+			return !f.requireAccepted(&pb.LedgerCommand{Kind: &pb.LedgerCommand_LeaseJob{LeaseJob: lease}}).Duplicate
+		}
+		actual := [...]bool{isAccepted("first", false), isAccepted("second", true), isAccepted("second", false), isAccepted("first", true), isAccepted("second", false)}
+		if expected := [...]bool{true, false, false, true, version == machine.VersionLeaseRelease}; actual != expected {
+			t.Errorf("version=%d accepts %v, expected %v", version, actual, expected)
+		}
+	}
 }
 
 func TestOperatorsTradeAwaitsApproval(t *testing.T) {

@@ -322,7 +322,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
 			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
-	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_NoteRetirement:
+	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_NoteRetirement,
+		*pb.LedgerCommand_HoldProvider:
 		return l.applyCashLegCommand(command)
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.configureUnlessChanged(command)

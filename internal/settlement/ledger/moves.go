@@ -19,6 +19,14 @@ import (
 // providerUse has the fields of pb.Provider.
 type providerUse struct{ provided, pending int64 }
 
+// getAvailable returns pb.Provider.available without the holds, for an account with settings and a result of GetLegFunds.
+func (u providerUse) getAvailable(legFunds int64, settings *pb.AccountSettings) int64 {
+	if settings.GetProviderLimit() == 0 {
+		return 0
+	}
+	return max(min(legFunds, settings.GetProviderLimit()-u.provided-u.pending), 0)
+}
+
 // hasConsent reports whether an account may be a party of a move in role.
 func (l *Ledger) hasConsent(number int32, role pb.MoveRole) bool {
 	settings := l.accounts.GetSettings(number)
@@ -113,7 +121,7 @@ func (l *Ledger) getLegFunds(number int32) int64 {
 	return l.accounts.GetAccount(number).GetLegFunds(l.accounts.GetSettings(number))
 }
 
-// readLiquidity answers a pb.LiquidityQuery. Only the positions take longer than its participants and the providers.
+// readLiquidity answers a pb.LiquidityQuery. It lists the providers and the positions from views.
 func (l *Ledger) readLiquidity(query *pb.LiquidityQuery, result *pb.LedgerQueryResult) historyStep {
 	state := &l.cashLegs
 	openCount, matchedCount := state.trades.GetCounts()
@@ -131,24 +139,31 @@ func (l *Ledger) readLiquidity(query *pb.LiquidityQuery, result *pb.LedgerQueryR
 		}
 		return nil
 	}
-	for _, number := range slices.Sorted(maps.Keys(state.providerUses)) {
-		use, limit := state.providerUses[number], l.accounts.GetSettings(number).GetProviderLimit()
-		if funds := l.getLegFunds(number); limit > 0 && funds >= 0 {
-			liquidity.Providers = append(liquidity.Providers, &pb.Provider{
-				Participant: l.accounts.GetName(number), Limit: limit, Provided: use.provided, Pending: use.pending,
-				Available: max(min(funds, limit-use.provided-use.pending), 0),
+	listsPositions := query.ListsPositions && state.automaticCount > 0
+	if !listsPositions && len(state.providerUses) == 0 {
+		return nil
+	}
+	open, uses, heldAmounts := l.captureOpenState(), maps.Clone(state.providerUses), l.sumProviderHolds()
+	return func(history machine.HistoryReader) (err error) {
+		defer open.releaseViews()
+		if liquidity.Providers = open.listProviders(uses, heldAmounts); listsPositions {
+			liquidity.Positions, err = open.listCashPositions(query, scanPacer{history: history})
+		}
+		return err
+	}
+}
+
+func (s *openState) listProviders(uses map[int32]providerUse, heldAmounts map[string]int64) (providers []*pb.Provider) {
+	for _, number := range slices.Sorted(maps.Keys(uses)) {
+		use, name, settings := uses[number], s.accounts.GetName(number), s.accounts.GetSettings(number)
+		if funds := s.accounts.GetAccount(number).GetLegFunds(settings); settings.GetProviderLimit() > 0 && funds >= 0 {
+			providers = append(providers, &pb.Provider{
+				Participant: name, Limit: settings.GetProviderLimit(), Provided: use.provided, Pending: use.pending,
+				Available: max(use.getAvailable(funds, settings)-heldAmounts[name], 0),
 			})
 		}
 	}
-	if !query.ListsPositions || state.automaticCount == 0 {
-		return nil
-	}
-	open := l.captureOpenState()
-	return func(history machine.HistoryReader) (err error) {
-		defer open.releaseViews()
-		liquidity.Positions, err = open.listCashPositions(query, scanPacer{history: history})
-		return err
-	}
+	return providers
 }
 
 // listCashPositions omits an account that has neither cash nor debts.

@@ -18,6 +18,9 @@ import (
 const (
 	// maxOpenTrades bounds a ledger's memory (S10), and maxPostedTrades one participant's share of it.
 	maxOpenTrades, maxPostedTrades = 1_000_000, 250_000
+	// From machine.VersionTradeShare on, a full table takes spareTradeCount more. A party with 1/spareTradeDivisor of what
+	// is left of those gets none, so filling them takes about 100 members.
+	spareTradeCount, spareTradeDivisor = 250_000, 10
 
 	// keyTrade, both parties in order, ID: a closed pb.Trade.
 	keyTrade = 'T'
@@ -25,6 +28,8 @@ const (
 	// settled slices as the detail. Without a verdict it follows a loss: the detail has the slices of completed legs of a lost
 	// trade, and the digest the last slice that the other ledger has paid.
 	idTrade = 'T'
+	// verdictUnposted, shifted by the index of a side, is added to that verdict if the side's payer had not posted the trade.
+	verdictUnposted = 1 << 8
 	// idRejectedTrade is a kind of used ID: a post with one party's terms, whose verdict is a pb.ErrorCode.
 	idRejectedTrade = 'J'
 )
@@ -44,10 +49,14 @@ func computeTradeDigest(trade *pb.Trade) uint64 {
 	})
 }
 
-// applyCashLegCommand executes a post_trade, a cancel_trade, a lease_job or a note_retirement.
+// applyCashLegCommand executes a post_trade, a cancel_trade, a lease_job, a hold_provider or a note_retirement.
 func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult {
-	if l.version < machine.VersionCashLegs {
+	hold := command.GetHoldProvider()
+	if l.version < machine.VersionCashLegs || hold != nil && l.version < machine.VersionProviderHolds {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
+	}
+	if hold != nil {
+		return l.holdProvider(hold)
 	}
 	if lease := command.GetLeaseJob(); lease != nil {
 		return l.leaseJob(lease)
@@ -101,12 +110,16 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 	case used.Verdict == 0:
 	case existing == nil && used.Digest != digest:
 		return rejectConflict(l.config.ID, request.Party, key.ID)
-	case existing == nil:
+	case existing == nil && used.Verdict&getUnpostedBit(trade, request.Party) == 0:
 		return &pb.LedgerResult{Duplicate: true, Trade: rebuildClosedTrade(trade, used)}
 	default:
+		if existing != nil && l.version >= machine.VersionTradePosters {
+			// The trade may have closed in an earlier version.
+			l.storeTradeID(existing)
+		}
 		return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q was cancelled before it was matched", key.ID)
 	}
-	if rejection := l.admitTrade(request, rejectionKey, gatewayRejection); rejection != nil {
+	if rejection := l.admitTrade(request, existing != nil, rejectionKey, gatewayRejection); rejection != nil {
 		return rejection
 	}
 	if existing != nil {
@@ -129,12 +142,12 @@ func formatTerms(trade *pb.Trade, party string) string {
 
 // admitTrade opens both parties' accounts, or returns a rejection. It stores a final one, so that a delayed duplicate
 // cannot post a trade that its client was told had been rejected.
-func (l *Ledger) admitTrade(request *pb.PostTradeRequest, rejectionKey machine.IDKey, gatewayRejection *pb.Error) *pb.LedgerResult {
+func (l *Ledger) admitTrade(request *pb.PostTradeRequest, isMatch bool, rejectionKey machine.IDKey, gatewayRejection *pb.Error) *pb.LedgerResult {
 	rejection := cmp.Or(l.checkNotRetired(), l.checkSecondLedger(max(request.PayLedger, request.ReceiveLedger)))
-	switch openCount, _ := l.cashLegs.trades.GetCounts(); {
+	switch {
 	case gatewayRejection != nil:
 		rejection = &pb.LedgerResult{Error: gatewayRejection}
-	case openCount >= maxOpenTrades || l.cashLegs.trades.GetPostedCount(request.Party) >= maxPostedTrades:
+	case !l.hasTradeCapacity(request.Party, isMatch):
 		rejection = newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d keeps at most %d open trades, and %d for one party", l.config.ID, maxOpenTrades, maxPostedTrades)
 	}
@@ -150,6 +163,16 @@ func (l *Ledger) admitTrade(request *pb.PostTradeRequest, rejectionKey machine.I
 		l.history.PutID(rejectionKey, machine.IDRecord{Verdict: uint16(rejection.Error.Code)})
 	}
 	return rejection
+}
+
+// hasTradeCapacity reports whether party may post a trade. isMatch is true if that is open already.
+func (l *Ledger) hasTradeCapacity(party string, isMatch bool) bool {
+	openCount, _ := l.cashLegs.trades.GetCounts()
+	postedCount, hasShares := l.cashLegs.trades.GetPostedCount(party), l.version >= machine.VersionTradeShare
+	if openCount < maxOpenTrades && postedCount < maxPostedTrades {
+		return true
+	}
+	return hasShares && (isMatch || openCount >= maxOpenTrades && postedCount*spareTradeDivisor < maxOpenTrades+spareTradeCount-openCount)
 }
 
 // startTrade completes a result of swap.BuildTrade. used is empty unless the ledger had lost the trade.
@@ -180,12 +203,33 @@ func (l *Ledger) updateTrade(trade *pb.Trade) {
 	if key := trades.GetKey(trade); trade.State >= pb.TradeSettled {
 		trade.ClosedAtMs = l.timeMS
 		l.storeMessage(l.buildKey(keyTrade, key.LowerParty, key.HigherParty, key.ID), trade)
-		l.history.PutID(getTradeIDKey(key),
-			machine.IDRecord{Digest: computeTradeDigest(trade), Detail: trade.SettledSliceCount, Verdict: uint16(trade.State)})
+		l.storeTradeID(trade)
 	}
 	l.cashLegs.trades.StoreTrade(trade)
 	l.emitEvent(l.accounts.FindNumber(trade.First.Payer), l.accounts.FindNumber(trade.Second.Payer),
 		&pb.LedgerEvent{Kind: &pb.LedgerEvent_Trade{Trade: trade}})
+}
+
+// storeTradeID takes a closed trade.
+func (l *Ledger) storeTradeID(trade *pb.Trade) {
+	used := machine.IDRecord{Digest: computeTradeDigest(trade), Detail: trade.SettledSliceCount, Verdict: uint16(trade.State)}
+	for _, side := range [...]*pb.TradeSide{trade.First, trade.Second} {
+		if !side.IsPosted && l.version >= machine.VersionTradePosters {
+			used.Verdict |= getUnpostedBit(trade, side.Payer)
+		}
+	}
+	l.history.PutID(getTradeIDKey(trades.GetKey(trade)), used)
+}
+
+func getUnpostedBit(trade *pb.Trade, party string) uint16 {
+	if party == trade.First.Payer {
+		return verdictUnposted
+	}
+	return verdictUnposted << 1
+}
+
+func getClosedTradeState(used machine.IDRecord) pb.TradeState {
+	return pb.TradeState(used.Verdict % verdictUnposted)
 }
 
 func setPaidAmounts(trade *pb.Trade) {
@@ -201,7 +245,7 @@ func (l *Ledger) loadClosedTrade(key trades.Key) *pb.Trade {
 
 // rebuildClosedTrade gives a result of swap.BuildTrade the final state that its used ID has kept.
 func rebuildClosedTrade(trade *pb.Trade, used machine.IDRecord) *pb.Trade {
-	trade.State, trade.SettledSliceCount = pb.TradeState(used.Verdict), used.Detail
+	trade.State, trade.SettledSliceCount = getClosedTradeState(used), used.Detail
 	setPaidAmounts(trade)
 	return trade
 }
@@ -215,7 +259,7 @@ func (l *Ledger) cancelTrade(request *pb.CancelTradeRequest) *pb.LedgerResult {
 	switch ownSide, _ := existing.GetSides(party); {
 	case existing == nil:
 		if used, _ := l.history.GetID(getTradeIDKey(key)); used.Verdict != 0 {
-			return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q has state=%s", key.ID, pb.TradeState(used.Verdict))
+			return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "trade id=%q has state=%s", key.ID, getClosedTradeState(used))
 		}
 		return &pb.LedgerResult{Error: newMissingTradeError(l.config.ID, request.Key)}
 	case ownSide.CancelRequested != request.Revoke:

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"cmp"
+	"container/heap"
 	"maps"
 	"slices"
 	"strings"
@@ -205,16 +206,25 @@ func buildSwap(ring []*transfer, amount int64) *pb.CycleSubmission {
 	return submission
 }
 
-// PlanRequestedMove returns the swap, without an ID, of a valid request with the provider that has the most available.
-// operator is empty for a member's own request.
-func PlanRequestedMove(book Book, request *pb.MoveFundsRequest, operator string) *pb.CycleSubmission {
-	from, to := request.FromLedger, request.ToLedger
-	ring := []*transfer{{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to}}
-	name := absentProvider
-	if found := newProviderPool(book, nil).findProvider(from, to, ring); found != nil && found.getAvailable() >= request.Amount {
-		name = found.name
+// ListProviders returns up to limit providers that cover a valid request, the one with the most available first.
+func ListProviders(book Book, request *pb.MoveFundsRequest, limit int) (names []string) {
+	offers := newProviderPool(book, nil).getOffers(request.FromLedger, request.ToLedger)
+	for len(names) < limit && offers.Len() > 0 && (*offers)[0].bound >= request.Amount {
+		if name := heap.Pop(offers).(offer).name; name != request.Participant {
+			names = append(names, name)
+		}
 	}
-	submission := buildSwap(append(ring, newProviderTransfer(name, from, to)), request.Amount)
+	return names
+}
+
+// BuildRequestedMove returns the swap, without an ID, of a valid request. provider is empty if there is none, and
+// operator for a member's own request.
+func BuildRequestedMove(request *pb.MoveFundsRequest, provider, operator string) *pb.CycleSubmission {
+	from, to := request.FromLedger, request.ToLedger
+	submission := buildSwap([]*transfer{
+		{participant: request.Participant, role: pb.MoveRole_MOVE_ROLE_REQUESTER, from: from, to: to},
+		newProviderTransfer(cmp.Or(provider, absentProvider), from, to),
+	}, request.Amount)
 	for _, leg := range submission.Legs {
 		leg.GetPurpose().Operator = strings.ToValidUTF8(operator[:min(len(operator), swap.MaxPurposeOperatorBytes)], "")
 	}

@@ -134,7 +134,7 @@
  */
 
 /** @typedef {{participant: string, limit: string, provided: string, pending: string, available: string}} Provider */
-/** @typedef {{ledger: number, available: string, largestAvailable: string, providers: Provider[]}} LedgerLiquidity */
+/** @typedef {{ledger: number, available: string, largestAvailable: string, largestFromLedgers: number[], providers: Provider[]}} LedgerLiquidity */
 
 /**
  * @typedef {object} LegStatus

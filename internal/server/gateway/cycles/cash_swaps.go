@@ -3,6 +3,7 @@ package cycles
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -31,6 +32,9 @@ func DecodeCycle(result *pb.SubmitResult) *pb.Cycle {
 	}
 	return cycle
 }
+
+// RedactCycle removes what caller, a party of cycle, may not see.
+func RedactCycle(caller *access.Caller, cycle *pb.Cycle) { redactCycle(caller, cycle) }
 
 // FindCycle returns the cycle with submissionID as the caller may see it. The error is NOT_FOUND only if every group has answered.
 func (s *Service) FindCycle(ctx context.Context, submissionID string) (*pb.Cycle, *pb.Error) {

@@ -4,14 +4,24 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // redactCycle empties the legs that the caller neither pays nor receives, and
 // reports whether the caller may see the cycle at all.
 func redactCycle(c *access.Caller, cycle *pb.Cycle) bool {
+	isMembersMove := cycle.Actor != nil && swap.IsRequestedMove(cycle) &&
+		!slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return leg.GetPurpose().GetOperator() != "" })
+	if isMembersMove {
+		// Release 0.5.0 has stored an operator's role for it.
+		cycle.Actor.Role = pb.ActorRole_ACTOR_ROLE_PARTICIPANT
+	}
 	if c.SeesEverything() {
 		return true
+	}
+	if isMembersMove && cycle.Actor.Subject != c.Claims.Subject {
+		cycle.Actor.TokenId = ""
 	}
 	isOwnLeg := func(leg *pb.Leg) bool { return leg.Payer == c.Claims.Subject || leg.Payee == c.Claims.Subject }
 	if !slices.ContainsFunc(cycle.Legs, isOwnLeg) {

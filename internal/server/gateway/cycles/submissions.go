@@ -143,9 +143,10 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 	if err := apierror.GetFirst(currencyError, lookalike.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
 		return err
 	}
-	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
-		return pb.NewError(apierror.InvalidArgument, "submission_id=%q has the reserved prefix %q",
-			submission.SubmissionId, swap.FinderPrefix)
+	for _, prefix := range [...]string{swap.FinderPrefix, swap.MovePrefix, swap.TradePrefix} {
+		if strings.HasPrefix(submission.SubmissionId, prefix) {
+			return pb.NewError(apierror.InvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, prefix)
+		}
 	}
 	if p.gateError != nil {
 		return p.gateError

@@ -79,7 +79,7 @@ func (m *dayMover) runRound(ctx context.Context) (readDuration time.Duration) {
 	summary, _ := readBook(ctx, m.ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
 	changesMS := map[uint32]int64{}
 	for ledger, source := range summary {
-		m.service.available.WithLabelValues(strconv.Itoa(int(ledger))).Set(float64(describeLiquidity(ledger, source).Available))
+		m.service.available.WithLabelValues(strconv.Itoa(int(ledger))).Set(sumAvailable(source))
 		changesMS[ledger] = source.ChangedAtMs
 	}
 	ledgers := selectLedgers(m.ledgers, summary, 0)
@@ -99,6 +99,13 @@ func (m *dayMover) runRound(ctx context.Context) (readDuration time.Duration) {
 		return nil
 	})
 	return readDuration
+}
+
+func sumAvailable(source *pb.LiquidityResult) (sum float64) {
+	for _, provider := range source.Providers {
+		sum += float64(provider.Available)
+	}
+	return sum
 }
 
 // selectLedgers returns those that can take part in the moves for the close of closeDate, or for no close if that is 0.

@@ -75,8 +75,11 @@ func TestRequestedMove(t *testing.T) {
 	apitest.ExpectError(t, apitest.GetError(f.Operator.MoveFunds(ctx,
 		&pb.MoveFundsRequest{Participant: "Alice", FromLedger: 1, ToLedger: 2, Amount: 1, RequestId: "typo"})), apierror.InvalidArgument, "look-alike")
 	liquidity, err := alice.GetLiquidity(ctx, &pb.GetLiquidityRequest{Ledger: 2})
-	if err != nil || liquidity.Ledgers[0].Available != 900 || len(liquidity.Ledgers[0].Providers) > 0 {
-		t.Fatalf("GetLiquidity = {%v}, %v; expected available=900 and no provider's name", liquidity, err)
+	if err != nil || liquidity.Ledgers[0].Available != 890 || len(liquidity.Ledgers[0].Providers) > 0 {
+		t.Fatalf("GetLiquidity = {%v}, %v; expected the rounded available=890 and no provider's name", liquidity, err)
+	}
+	if liquidity, err = f.Operator.GetLiquidity(ctx, &pb.GetLiquidityRequest{Ledger: 2}); err != nil || liquidity.Ledgers[0].Available != 900 {
+		t.Fatalf("the operator's GetLiquidity = {%v}, %v; expected available=900", liquidity, err)
 	}
 	statement, err := alice.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 2})
 	if entries := statement.GetStatement().GetEntries(); len(entries) != 1 || entries[0].Reference != "move" || entries[0].ObligationId != "" {

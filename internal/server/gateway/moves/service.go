@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -70,16 +69,15 @@ func (s *Service) MoveFunds(ctx context.Context, request *pb.MoveFundsRequest) (
 	}
 	digest := sha256.Sum256([]byte(request.Participant + "\x00" + request.RequestId))
 	id := fmt.Sprintf("%s%x", swap.MovePrefix, digest[:16])
-	// A repetition could choose another provider, which the shard would refuse as a reuse of the ID.
+	// Any other request with this ID may have a refusal of its own, which only a submission finds.
 	cycle, _ := s.cycles.FindCycle(ctx, id)
-	if cycle == nil {
+	if matchesRequest(cycle, request) {
+		cycle.Duplicate = new(true)
+	} else {
 		var err *pb.Error
-		if cycle, err = s.startRequestedMove(ctx, id, request); cycle == nil {
+		if cycle, err = s.startRequestedMove(ctx, id, request, cycle == nil); err != nil {
 			return nil, err
 		}
-	}
-	if !matchesRequest(cycle, request) {
-		return nil, newReuseError(request)
 	}
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_PENDING {
 		return nil, pb.NewError(apierror.Unavailable, "the move with request_id=%q is in flight as submission_id=%q", request.RequestId, id)
@@ -105,41 +103,45 @@ func (s *Service) validateRequest(client *access.Caller, request *pb.MoveFundsRe
 	return s.groups.CheckCurrency(request.FromLedger, request.Currency)
 }
 
-// matchesRequest takes a cycle of which some or all legs may be unknown.
+// matchesRequest is false for a cycle that is nil, or of which no leg is known.
 func matchesRequest(cycle *pb.Cycle, request *pb.MoveFundsRequest) bool {
-	return len(cycle.Legs) == 0 || cycle.Amount == request.Amount && !slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool {
-		return leg.Payer == request.Participant && leg.Ledger != request.FromLedger ||
-			leg.Payee == request.Participant && leg.Ledger != request.ToLedger
-	})
+	return swap.IsRequestedMove(cycle) && swap.MatchesSubmission(cycle, moves.BuildRequestedMove(request, "", ""))
 }
 
-func (s *Service) startRequestedMove(ctx context.Context, submissionID string, request *pb.MoveFundsRequest) (*pb.Cycle, *pb.Error) {
-	member := members.Reference{Field: "participant", Name: request.Participant, MayRegister: !access.GetCaller(ctx).IsOperator()}
-	if err := s.members.ResolveMember(ctx, member); err != nil {
+// startRequestedMove takes isNew, which is false if a cycle is known to have submissionID.
+func (s *Service) startRequestedMove(ctx context.Context, submissionID string, request *pb.MoveFundsRequest, isNew bool) (*pb.Cycle, *pb.Error) {
+	caller := access.GetCaller(ctx)
+	if err := s.members.ResolveMember(ctx, members.Reference{Field: "participant", Name: request.Participant, MayRegister: !caller.IsOperator()}); err != nil {
 		return nil, err
 	}
-	ledgers := []*groupclient.Ledger{s.groups.Ledgers[request.FromLedger-1], s.groups.Ledgers[request.ToLedger-1]}
-	book, errs := readBook(ctx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
-	if err := apierror.GetFirst(errs...); err != nil {
+	if isNew {
+		if err := s.quotas.ChargeRequestID(quota.GetUsage(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	provider, isHeld, err := s.selectProvider(ctx, submissionID, request)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.quotas.ChargeRequestID(quota.GetUsage(ctx)); err != nil {
-		return nil, err
+	if isNew {
+		s.recordOperatorAction(ctx, submissionID, request)
 	}
-	s.recordOperatorAction(ctx, submissionID, request)
-	cycle, err := s.submitRequestedMove(ctx, submissionID, moves.PlanRequestedMove(book, request, access.GetOperatorName(access.GetCaller(ctx))))
-	if s.countOutcome("request", cycle); err.GetCode() != apierror.IDConflict {
+	cycle, err := s.submitRequestedMove(ctx, submissionID, moves.BuildRequestedMove(request, provider, access.GetOperatorName(caller)))
+	if s.countOutcome("request", cycle); isHeld && (cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED || cycle.GetDuplicate()) {
+		// No leg may have ended the hold. After an error, it expires.
+		releaseCtx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+		defer cancel()
+		s.holdProvider(releaseCtx, request.ToLedger, &pb.HoldProviderCommand{SubmissionId: submissionID})
+	}
+	if err.GetCode() != apierror.IDConflict {
 		return cycle, err
 	}
-	// A concurrent repetition may have chosen another provider.
-	if cycle, err = s.cycles.FindCycle(ctx, submissionID); err.GetCode() == apierror.NotFound {
-		return nil, newReuseError(request)
+	// A shard of release 0.5.0 also reports a conflict for a repetition in flight with another provider.
+	if cycle, _ = s.cycles.FindCycle(ctx, submissionID); matchesRequest(cycle, request) {
+		cycle.Duplicate = new(true)
+		return cycle, nil
 	}
-	return cycle, err
-}
-
-func newReuseError(request *pb.MoveFundsRequest) *pb.Error {
-	return pb.NewError(apierror.IDConflict, "participant=%q has used request_id=%q for another move", request.Participant, request.RequestId)
+	return nil, pb.NewError(apierror.IDConflict, "participant=%q has used request_id=%q for another move", request.Participant, request.RequestId)
 }
 
 // recordOperatorAction precedes the submission, so that a gateway's crash leaves no move unlisted while the registry is up.
@@ -158,10 +160,20 @@ func (s *Service) recordOperatorAction(ctx context.Context, submissionID string,
 func (s *Service) submitRequestedMove(ctx context.Context, submissionID string, submission *pb.CycleSubmission) (*pb.Cycle, *pb.Error) {
 	submission.SubmissionId = submissionID
 	results := make(chan *pb.SubmitResult, 1)
-	s.cycles.SubmitCashSwaps(access.DescribeOperator(ctx), []*pb.CycleSubmission{submission}, func(result *pb.SubmitResult) { results <- result })
+	actor := access.DescribeOperator(ctx)
+	actor.Role, _ = access.GetCaller(ctx).GetActor().GetToken()
+	s.cycles.SubmitCashSwaps(actor, []*pb.CycleSubmission{submission}, func(result *pb.SubmitResult) { results <- result })
 	select {
 	case result := <-results:
-		return cycles.DecodeCycle(result), result.Error
+		cycle := cycles.DecodeCycle(result)
+		if cycle == nil {
+			return nil, result.Error
+		}
+		if result.Duplicate {
+			cycle.Duplicate, cycle.Resent = new(true), new(result.Resent)
+		}
+		cycles.RedactCycle(access.GetCaller(ctx), cycle)
+		return cycle, nil
 	case <-ctx.Done():
 		return nil, pb.NewError(apierror.Unavailable, "the call has ended before submission_id=%q had an outcome", submissionID)
 	}
@@ -187,39 +199,7 @@ func readBook(
 	return book, errs
 }
 
-// GetLiquidity implements ClearingService.
-func (s *Service) GetLiquidity(ctx context.Context, request *pb.GetLiquidityRequest) (*pb.GetLiquidityResponse, error) {
-	ledgers, err := s.groups.SelectLedger(request.Ledger)
-	if err != nil {
-		return nil, err
-	}
-	readCtx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
-	defer cancel()
-	book, errs := readBook(readCtx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
-	response, client := &pb.GetLiquidityResponse{}, access.GetCaller(ctx)
-	for index, ledger := range ledgers {
-		if err := errs[index]; err.GetRetryable() {
-			response.UnreachableLedgers = append(response.UnreachableLedgers, ledger.Number)
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		described := describeLiquidity(ledger.Number, book[ledger.Number])
-		described.Providers = slices.DeleteFunc(described.Providers,
-			func(provider *pb.Provider) bool {
-				isRemoved := s.members.Cache.HasRemoval(provider.Participant) && !s.members.Cache.HasNames(provider.Participant)
-				return isRemoved || !client.SeesEverything() && provider.Participant != client.Claims.Subject
-			})
-		response.Ledgers = append(response.Ledgers, described)
-	}
-	return response, nil
-}
-
-func describeLiquidity(ledger uint32, source *pb.LiquidityResult) *pb.LedgerLiquidity {
-	described := &pb.LedgerLiquidity{Ledger: ledger, Providers: source.Providers}
-	for _, provider := range source.Providers {
-		described.Available += provider.Available
-		described.LargestAvailable = max(described.LargestAvailable, provider.Available)
-	}
-	return described
+// readSummaries is readBook without the positions.
+func readSummaries(ctx context.Context, ledgers []*groupclient.Ledger) (moves.Book, []*pb.Error) {
+	return readBook(ctx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
 }

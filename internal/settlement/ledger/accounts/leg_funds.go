@@ -22,5 +22,8 @@ func (a *Account) GetUnusedEscrowCap() int64 {
 	return a.escrowCap - a.reserved - a.escrowed
 }
 
+// GetAccount returns the account with number, which is valid until the next call.
+func (v View) GetAccount(number int32) *Account { return v.records.Get(number) }
+
 // GetSettings is Table.GetSettings.
 func (v View) GetSettings(number int32) *pb.AccountSettings { return v.settings.getSettings(number) }

@@ -52,6 +52,7 @@ async function renderLiquidity() {
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Available', isNumeric: true, getCell: ({ledger, available}) => formatMoney(ledger, available)},
       {title: 'Largest move to it', isNumeric: true, getCell: (row) => formatAmount(row.ledger, row.largestAvailable)},
+      {title: 'From ledgers', getCell: ({largestFromLedgers}) => largestFromLedgers.join(', ')},
     ], response.ledgers, getEmptyText(response))),
     providers.length > 0 && createCard('Providers', null, createTable([
       {title: 'Provider', getCell: ({participant}) => createParticipantLink(participant)},
