@@ -77,7 +77,8 @@ func (d *Driver) isRefundFinal(c *cycle, open wire.LegSet) bool {
 func (d *Driver) selectRevealLegs(c *cycle) wire.LegSet {
 	lastLeg := wire.SelectLeg(int(c.record.Terms.HopCount) - 1)
 	switch {
-	case !c.record.Terms.RefundGuard:
+	// The ledger of leg 0 reports a trade as SETTLED at its claim, which must therefore follow the other.
+	case !c.record.Terms.RefundGuard || c.record.IsTrade:
 		return lastLeg
 	case (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0:
 		return c.allLegs
