@@ -137,7 +137,7 @@ func TestUnorderedPayoutFailsTheAuditAndStopsPayoutsUntilItIsRepeated(t *testing
 	_, err = f.NewClientWithoutRetries(t).ListPayouts(ctx, &pb.ListPayoutsRequest{Ledger: 1})
 	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED, recipient)
 
-	require.NoError(t, f.requestWithdrawal("alice", "lost", recipient, 30))
+	require.NoError(t, f.repeatPaidWithdrawal("alice", "lost", recipient, 30))
 	require.NoError(t, apitest.GetError(f.Operator.PauseLedger(ctx, &pb.PauseLedgerRequest{Ledger: 1, RequestId: "resume"})))
 	require.NoError(t, f.requestWithdrawal("alice", "new", other, 70))
 	f.mineUntil(f.checkDrained)

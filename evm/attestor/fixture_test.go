@@ -122,3 +122,8 @@ func (f *fixture) requestWithdrawal(participant, id, address string, amount int6
 	return apitest.GetError(f.Operator.RequestWithdrawal(f.t.Context(),
 		&pb.WithdrawalRequest{Ledger: 1, Participant: participant, Amount: amount, RequestId: id, Beneficiary: address}))
 }
+
+func (f *fixture) repeatPaidWithdrawal(participant, id, address string, amount int64) error {
+	return apitest.GetError(f.Operator.RequestWithdrawal(f.t.Context(),
+		&pb.WithdrawalRequest{Ledger: 1, Participant: participant, Amount: amount, RequestId: id, Beneficiary: address, IsAlreadyPaid: true}))
+}

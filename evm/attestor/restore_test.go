@@ -98,7 +98,7 @@ func TestRestoredLedgerPaysNothingTwice(t *testing.T) {
 				return nil
 			})
 			apitest.ExpectError(t, f.resumeLedger("before the repetition"), apierror.InvalidArgument, recipient)
-			require.NoError(t, errors.Join(f.requestWithdrawal("alice", "lost", recipient, 60), f.requestWithdrawal("carol", "lost", recipient, 5)))
+			require.NoError(t, errors.Join(f.repeatPaidWithdrawal("alice", "lost", recipient, 60), f.repeatPaidWithdrawal("carol", "lost", recipient, 5)))
 			require.NoError(t, errors.Join(f.resumeLedger("last"), f.requestWithdrawal("alice", "rest", other, 40)))
 			f.mineUntil(f.checkDrained)
 			if first, second, violations := f.chain.ReadBalance(recipient), f.chain.ReadBalance(other), f.listViolations(); first != 65 ||

@@ -29,7 +29,8 @@ each group that awaits one of those.
 The group logs the decision, and "cluster status" and "cervane audit" report it.
 Any lost write is undone on its group only: balances fall back, and a repeated
 request applies again. Prefer to start the awaited replicas. No other group is
-rolled back. For a ledger, the command then runs "cluster complete-legs".`,
+rolled back. The command then runs "cluster complete-legs" for each ledger that
+awaits it.`,
 		Example: `  cervane cluster accept-loss ledger-3 --cluster production
   cervane cluster accept-loss --without a.example.com --cluster production`,
 		Args: cobra.MaximumNArgs(1),
@@ -57,7 +58,9 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		}
 		decisions, err := access.AcceptLoss(command.Context(), groupNames, absentNames)
 		if isLoaded && len(groupNames) > 0 && errors.Is(err, replica.ErrNoLoss) {
-			decisions, err = []cluster.LossDecision{{Group: groupNames[0], Evidence: "it had lost its disks; no witness knows a write after its copy"}}, nil
+			// The backup's copy is never proven, so the log archive had a later one.
+			fmt.Fprintf(command.ErrOrStderr(), "%s has been rebuilt from the log archive, and has lost nothing.\n", groupNames[0])
+			return nil
 		}
 		if len(groupNames) > 0 && errors.Is(err, replica.ErrNoLoss) && strings.HasPrefix(groupNames[0], "ledger-") {
 			return fmt.Errorf(`%w; if an earlier acceptance was interrupted, run "cervane cluster complete-legs %s"`, err, groupNames[0])
@@ -65,8 +68,7 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		if err != nil && len(decisions) == 0 {
 			return err
 		}
-		// Without GROUP, the command is to resume service, and so does not wait for the members' lost posts.
-		completed, completionErr := completeLostLegs(command, access, decisions, len(groupNames) == 0)
+		completed, completionErr := completeLostLegs(command, access, decisions)
 		var result any = completed
 		if len(groupNames) > 0 {
 			result = completed[0]
@@ -76,6 +78,9 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 				fmt.Fprintf(writer, "%s continues, although %s.\n", decision.Group, decision.Evidence)
 				if decision.Completion != nil {
 					writeCompletionReport(writer, access, decision.Completion)
+				}
+				for _, report := range decision.EarlierCompletions {
+					writeCompletionReport(writer, access, report)
 				}
 			}
 			if len(decisions) == 0 {

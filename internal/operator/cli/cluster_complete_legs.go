@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,17 +27,26 @@ the lost suspensions and limits that were set for all ledgers. It needs every ot
 ledger and shard.
 
 "cluster accept-loss" runs it. Repeat it if that has failed, or after repeating
-lost deposits and posts. Until no leg lacks those, or until "ledger resume", the
-ledger makes no payment and closes no day.`,
+lost writes. While a leg waits, the ledger closes no day, and admits only the
+payments that bring its payer the missing funds.`,
 		Example: `  cervane cluster complete-legs ledger-3 --cluster production`,
 		Args:    cobra.ExactArgs(1),
 	}
+	abandonsLegs := command.Flags().Bool("abandon", false, "let the ledger continue even if legs are missing, which leaves their cycles split")
 	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, groupNames []string, access *cluster.Access) error {
 		ledger, isLedger := parseLedgerGroup(groupNames[0])
 		if !isLedger {
 			return fmt.Errorf("group %q: expected a ledger-N of this cluster", groupNames[0])
 		}
-		report, err := completion.CompleteLegs(command.Context(), access, ledger, false)
+		report, err := completion.CompleteLegs(command.Context(), access, ledger)
+		if err != nil && *abandonsLegs && command.Context().Err() == nil {
+			if report == nil {
+				fmt.Fprintf(command.ErrOrStderr(), "The missing legs are unknown: %v.\n", err)
+			}
+			if err = completion.AbandonLegs(command.Context(), access, ledger); err == nil {
+				fmt.Fprintf(command.ErrOrStderr(), "ledger-%d continues without its missing legs.\n", ledger)
+			}
+		}
 		if report == nil {
 			return err
 		}
@@ -55,33 +65,42 @@ func parseLedgerGroup(group string) (ledger uint32, isLedger bool) {
 type completedDecision struct {
 	cluster.LossDecision
 	Completion *completion.Report `json:"completion,omitempty"`
+	// EarlierCompletions are those of other ledgers, which had to wait for this decision.
+	EarlierCompletions []*completion.Report `json:"earlier_completions,omitempty"`
 }
 
-// completeLostLegs runs the completions of the ledgers in decisions concurrently. The results are valid even after an error.
-func completeLostLegs(
-	command *cobra.Command, access *cluster.Access, decisions []cluster.LossDecision, ignoresLostDebts bool,
-) ([]completedDecision, error) {
-	results, failures := make([]completedDecision, len(decisions)), make([]error, len(decisions))
-	var runs sync.WaitGroup
+// completeLostLegs runs, concurrently, the completions of the ledgers in decisions and of every other ledger that awaits
+// one. The results are valid even after an error.
+func completeLostLegs(command *cobra.Command, access *cluster.Access, decisions []cluster.LossDecision) ([]completedDecision, error) {
+	ctx, results := command.Context(), make([]completedDecision, len(decisions))
+	var ledgers []uint32
+	decided := map[uint32]*completedDecision{}
 	for index, decision := range decisions {
 		results[index].LossDecision = decision
 		if ledger, isLedger := parseLedgerGroup(decision.Group); isLedger {
-			runs.Go(func() {
-				results[index].Completion, failures[index] = completion.CompleteLegs(command.Context(), access, ledger, ignoresLostDebts)
-			})
+			ledgers, decided[ledger] = append(ledgers, ledger), &results[index]
 		}
 	}
+	if len(decisions) > 0 && completion.CheckLossesAccepted(ctx, access) == nil {
+		// Without every ledger no completion can run, and each awaiting one has reported that at its own decision.
+		awaiting, _ := completion.ListAwaitingLedgers(ctx, access)
+		ledgers = slices.Compact(slices.Sorted(slices.Values(append(ledgers, awaiting...))))
+	}
+	reports, failures := make([]*completion.Report, len(ledgers)), make([]error, len(ledgers))
+	var runs sync.WaitGroup
+	for index, ledger := range ledgers {
+		runs.Go(func() { reports[index], failures[index] = completion.CompleteLegs(ctx, access, ledger) })
+	}
 	runs.Wait()
-	for index, result := range results {
-		switch err := failures[index]; {
-		case errors.Is(err, completion.ErrOldVersion):
-			fmt.Fprintf(command.ErrOrStderr(), "%v, and then \"cervane cluster complete-legs %s\".\n", err, result.Group)
-			failures[index] = nil
-		case errors.Is(err, completion.ErrNoLoss):
-			failures[index] = nil
-		case err != nil && result.Completion == nil:
-			failures[index] = fmt.Errorf(`%[1]s makes no payment until "cervane cluster complete-legs %[1]s" succeeds, `+
-				`or until "cervane ledger resume" skips it: %[2]w`, result.Group, err)
+	for index, ledger := range ledgers {
+		switch report := reports[index]; {
+		case report == nil:
+			failures[index] = fmt.Errorf(`ledger-%[1]d may lack legs of settled cycles until "cervane cluster complete-legs ledger-%[1]d" succeeds: %[2]w`,
+				ledger, failures[index])
+		case decided[ledger] != nil:
+			decided[ledger].Completion = report
+		default:
+			results[0].EarlierCompletions = append(results[0].EarlierCompletions, report)
 		}
 	}
 	return results, errors.Join(failures...)

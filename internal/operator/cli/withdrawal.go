@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -50,6 +51,9 @@ func newWithdrawalRequestCommand(connection *connectionFlags) *cobra.Command {
 	request := &pb.WithdrawalRequest{}
 	command := newAccountKeyCommand(connection, "request", "Take free funds out of an account for a payout",
 		func(s *session, key *pb.GetAccountRequest) (err error) {
+			if request.IsAlreadyPaid && requestID.value == "" {
+				return errors.New("--already-paid needs the lost withdrawal's --request-id, or the member's repetition would be paid again")
+			}
 			request.Ledger, request.Participant, request.RequestId = key.Ledger, key.Participant, requestID.getValue()
 			if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
 				return err
@@ -61,6 +65,8 @@ func newWithdrawalRequestCommand(connection *connectionFlags) *cobra.Command {
 	addAmountFlag(command, &amountText, "the amount")
 	command.Flags().StringVar(&request.Beneficiary, "beneficiary", "", "the `account` to pay, such as an IBAN")
 	command.Flags().StringVar(&request.Reference, "reference", "", "`text` for the payout")
+	command.Flags().BoolVar(&request.IsAlreadyPaid, "already-paid", false,
+		"as an operator, repeat a withdrawal that was paid out before the ledger lost it")
 	markFlagsRequired(command, "beneficiary")
 	requestID = addRequestIDFlag(command, "request-id")
 	return command

@@ -1,15 +1,24 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// versionRestorationTimeout covers an election.
+const versionRestorationTimeout = 10 * time.Second
 
 // LossDecision is the result of AcceptLoss for one group.
 type LossDecision struct {
@@ -40,6 +49,8 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 			evidence, err := a.acceptGroupLoss(ctx, group, absentIDs)
 			if err == nil {
 				decisions[index] = LossDecision{Group: group.GetGroupName(), Evidence: evidence}
+				// The group works in its copy's version too, and the cluster's status reports an unfinished upgrade.
+				_ = a.RestoreGroupVersion(ctx, group)
 			} else if len(groupNames) > 0 || !errors.Is(err, replica.ErrNoLoss) {
 				groupErrors[index] = err
 			}
@@ -140,4 +151,28 @@ func (a *Access) checkNotAwaited(ctx context.Context, ids []config.NodeID) error
 		}
 	}
 	return nil
+}
+
+// RestoreGroupVersion raises a group whose copy precedes the end of the upgrade, if another group shows that end.
+func (a *Access) RestoreGroupVersion(ctx context.Context, group config.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, versionRestorationTimeout)
+	defer cancel()
+	allIDs := slices.DeleteFunc(a.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool { return !id.Role.IsReplicated() })
+	memberIDs := slices.DeleteFunc(slices.Clone(allIDs), func(id config.NodeID) bool { return getGroupID(id) != group })
+	isUpgraded := func(status *pb.NodeStatus) bool { return status.AppliedVersion >= machine.NewestVersion }
+	hasUpgradedNode := func(ids []config.NodeID) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(a.GetNodeStatuses(ctx, ids))), isUpgraded)
+	}
+	if hasUpgradedNode(memberIDs) || !hasUpgradedNode(allIDs) {
+		return nil
+	}
+	for {
+		isFinished, err := a.raiseVersions(ctx, memberIDs, a.GetNodeStatuses(ctx, memberIDs))
+		if isFinished {
+			return nil
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("raise %s to version=%d: %w", group.GetGroupName(), machine.NewestVersion, cmp.Or(err, ctx.Err()))
+		}
+	}
 }

@@ -84,7 +84,7 @@ func TestRunningGatewayServesADayThatIsClosedAgain(t *testing.T) {
 		return err
 	})
 	clustertest.WaitUntil(t, func() error {
-		_, err := completion.CompleteLegs(t.Context(), started.Access, 1, true)
+		_, err := completion.CompleteLegs(t.Context(), started.Access, 1)
 		return err
 	})
 	clustertest.WaitUntil(t, func() error {

@@ -50,7 +50,7 @@ func checkLostCashLegs(t *testing.T, ledger uint32, groups ...string) {
 		api.WaitForBalances(t, "bob", 115, 893)
 	})
 	for _, expectedCount := range []int{2, 0} {
-		report, err := completion.CompleteLegs(t.Context(), f.Access, ledger, false)
+		report, err := completion.CompleteLegs(t.Context(), f.Access, ledger)
 		if err != nil || report.CompletedLegCount != expectedCount || len(report.MissingLegs)+len(report.RestoredDebts) > 0 {
 			t.Fatalf("report=%+v and err=%v, expected only completed_leg_count=%d", report, err, expectedCount)
 		}
@@ -86,7 +86,7 @@ func TestTradeThatARetirementHasMissedIsCancelled(t *testing.T) {
 			f.depositFunds(1, "alice", amount)
 			f.depositFunds(1, "bob", amount)
 			f.loseWrites([]string{"ledger-1"}, retireLedger)
-			require.NoError(t, apitest.GetError(completion.CompleteLegs(t.Context(), f.Access, 1, false)))
+			require.NoError(t, apitest.GetError(completion.CompleteLegs(t.Context(), f.Access, 1)))
 			if postTrade("alice", "bob", 1, 2); isMatched {
 				postTrade("bob", "alice", 2, 1)
 			} else {

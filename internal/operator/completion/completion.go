@@ -35,6 +35,7 @@ var (
 
 // completer is one run for one ledger.
 type completer struct {
+	access *cluster.Access
 	// ledgers is indexed by ledger - 1, and includes target.
 	ledgers []*groupclient.Ledger
 	shards  []*groupclient.Shard
@@ -43,84 +44,138 @@ type completer struct {
 	lossStartMS, lossEndMS int64
 	// clockDistanceMS bounds the difference between the clocks of two groups.
 	clockDistanceMS int64
-	// awaitsCompletion is that of target at the start of the run.
+	// awaitsCompletion and version are those of target at the start of the run.
 	awaitsCompletion bool
+	version          uint32
+}
+
+func newCompleter(access *cluster.Access, ledger uint32) (*completer, error) {
+	settings := access.Config.Settings
+	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
+		return nil, err
+	}
+	c := &completer{access: access, clockDistanceMS: 2 * settings.GetClockSkewMargin().Milliseconds()}
+	for index := range uint32(settings.LedgerCount) {
+		c.ledgers = append(c.ledgers, access.NewLedgerClient(index+1))
+	}
+	for index := range uint32(settings.GetShards().Count) {
+		c.shards = append(c.shards, access.NewShardClient(index+1))
+	}
+	c.target = c.ledgers[ledger-1]
+	return c, nil
+}
+
+func (c *completer) closeClients() {
+	for _, ledger := range c.ledgers {
+		ledger.Close()
+	}
+	for _, shard := range c.shards {
+		shard.Close()
+	}
 }
 
 // CompleteLegs claims, on ledger, each leg of a claimed cycle that it has lost and whose funds and debts it has. It then
 // restores the lost restrictions, and lets the ledger move money again. It needs every other group. It may be repeated.
 //
-// It returns both the report and an error, and the ledger still makes no payment, if a leg lacks funds.
-// It does the same for CauseLostDebt, unless ignoresLostDebts is set.
-func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, ignoresLostDebts bool) (*Report, error) {
-	settings := access.Config.Settings
-	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
-		return nil, err
-	}
-	c := &completer{clockDistanceMS: 2 * settings.GetClockSkewMargin().Milliseconds()}
-	for index := range uint32(settings.LedgerCount) {
-		c.ledgers = append(c.ledgers, access.NewLedgerClient(index+1))
-		defer c.ledgers[index].Close()
-	}
-	for index := range uint32(settings.GetShards().Count) {
-		c.shards = append(c.shards, access.NewShardClient(index+1))
-		defer c.shards[index].Close()
-	}
-	c.target = c.ledgers[ledger-1]
-	report, err := c.completeLostCycles(ctx)
+// It returns both the report and an error while a cycle is split. The ledger then makes only the payments that fund its legs.
+func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32) (*Report, error) {
+	c, err := newCompleter(access, ledger)
 	if err != nil {
 		return nil, err
 	}
-	if report.RestoredControls, err = c.restoreControls(ctx, settings); err != nil {
+	defer c.closeClients()
+	if err := c.prepareTarget(ctx); err != nil {
 		return nil, err
 	}
-	isRepairable := func(leg MissingLeg) bool {
-		return leg.Cause == CauseFunds || leg.Cause == CauseLostDebt && !ignoresLostDebts
-	}
-	if c.awaitsCompletion && slices.ContainsFunc(report.MissingLegs, isRepairable) {
-		// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
-		return report, fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds or debts. Repeat the lost deposits and posts and run `+
-			`"cervane cluster complete-legs ledger-%[1]d", or leave the cycles split with "cervane ledger resume %[1]d"`, ledger)
-	}
-	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
+	report, lost, err := c.completeLostCycles(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return report, nil
+	if report.RestoredControls, err = c.restoreControls(ctx, access.Config.Settings); err != nil {
+		return nil, err
+	}
+	if !c.awaitsCompletion || len(report.MissingLegs) == report.UndoneLegCount {
+		if err := c.finishCompletion(ctx); err != nil {
+			return nil, err
+		}
+		return report, nil
+	}
+	// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
+	return report, errors.Join(c.listWaitingLegs(ctx, lost), fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds or debts, except one that funds them. `+
+		`Repeat the lost deposits, posts, transfers and payments, and run "cervane cluster complete-legs ledger-%[1]d". `+
+		`Its --abandon leaves the cycles split`, ledger))
+}
+
+// AbandonLegs lets ledger move money again, although it may lack legs. It needs no other group.
+func AbandonLegs(ctx context.Context, access *cluster.Access, ledger uint32) error {
+	c, err := newCompleter(access, ledger)
+	if err != nil {
+		return err
+	}
+	defer c.closeClients()
+	return c.finishCompletion(ctx)
+}
+
+func (c *completer) finishCompletion(ctx context.Context) error {
+	_, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}})
+	return err
+}
+
+// listWaitingLegs tells the ledger which payments to admit.
+func (c *completer) listWaitingLegs(ctx context.Context, lost []*lostCycle) error {
+	if c.version < machine.VersionWaitingLegs {
+		return fmt.Errorf(`%s admits no repeated transfer or payment before "cervane cluster finish-upgrade"`, c.target.Name)
+	}
+	var pairs []*pb.WaitingLegs_Pair
+	for _, cycle := range lost {
+		for _, leg := range cycle.iterateLegs(c.target.Number) {
+			if cycle.isWaiting() && leg.Payer != "" {
+				pairs = append(pairs, &pb.WaitingLegs_Pair{Payer: leg.Payer, Payee: leg.Payee})
+				if !leg.SetOff {
+					pairs[len(pairs)-1].Cash = swap.GetLegAmount(leg, cycle.Amount)
+				}
+			}
+		}
+	}
+	var commands []*pb.CompletionCommand
+	for start := 0; start == 0 || start < len(pairs); start += pageSize {
+		list := &pb.WaitingLegs{Pairs: pairs[start:min(start+pageSize, len(pairs))], IsFirst: start == 0, IsLast: start+pageSize >= len(pairs)}
+		commands = append(commands, &pb.CompletionCommand{Kind: &pb.CompletionCommand_ListWaitingLegs{ListWaitingLegs: list}})
+	}
+	_, err := c.executeCommands(ctx, commands)
+	return err
 }
 
 // completeLostCycles completes the shards' cycles first, because an inferred leg could take the debts that theirs name.
-func (c *completer) completeLostCycles(ctx context.Context) (*Report, error) {
-	if err := c.readLossInterval(ctx); err != nil {
-		return nil, err
-	}
+func (c *completer) completeLostCycles(ctx context.Context) (*Report, []*lostCycle, error) {
 	lost, err := c.findLostCycles(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	restored, err := c.restoreDebts(ctx, lost)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := c.completeCycles(ctx, lost); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	shardsWithLoss, err := c.findShardsWithLoss(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(shardsWithLoss) > 0 {
 		inferred, err := c.inferLostCycles(ctx, lost)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		lost = append(lost, inferred...)
 		if err := c.completeCycles(ctx, lost); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	report := buildReport(c.target.Number, lost)
 	report.RestoredDebts, report.ShardsWithLoss = restored, shardsWithLoss
-	return report, nil
+	return report, lost, nil
 }
 
 // findShardsWithLoss returns the shards with an accepted loss that overlaps those of the ledger.
@@ -146,31 +201,6 @@ func (c *completer) findShardsWithLoss(ctx context.Context) (numbers []uint32, e
 		}
 	}
 	return numbers, nil
-}
-
-// readLossInterval sets lossStartMS, lossEndMS and awaitsCompletion.
-func (c *completer) readLossInterval(ctx context.Context) error {
-	// After this read, the replica that has answered it reports every loss.
-	result, err := queryLedger(ctx, c.target, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
-	if err != nil {
-		return err
-	}
-	if result.Version < machine.VersionLegCompletion {
-		return fmt.Errorf("%s %w", c.target.Name, ErrOldVersion)
-	}
-	c.awaitsCompletion = result.Status.GetAwaitsCompletion()
-	for _, status := range c.target.Client.GetStatus(ctx) {
-		for _, loss := range status.GetAcceptedLosses() {
-			if c.lossEndMS == 0 || loss.StartMs < c.lossStartMS {
-				c.lossStartMS = loss.StartMs
-			}
-			c.lossEndMS = max(c.lossEndMS, loss.EndMs)
-		}
-	}
-	if c.lossEndMS == 0 {
-		return fmt.Errorf("%s %w", c.target.Name, ErrNoLoss)
-	}
-	return nil
 }
 
 // restoreDebts opens each lost debt with the amount that the legs of lost have paid of it. No other group knows more.
@@ -207,10 +237,8 @@ func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) ([]Rest
 // completeCycles sets the result of each of lost that has a claim. A cycle may need the funds of a later one, because
 // a shard logs outcomes in another order than that of their claims. So it repeats the others while any succeeds.
 func (c *completer) completeCycles(ctx context.Context, lost []*lostCycle) error {
-	pending := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool {
-		return cycle.claim == nil || cycle.obstacle != "" || cycle.isCompleted()
-	})
-	for previousCount := 0; len(pending) != previousCount; {
+	for hasProgress := true; hasProgress; {
+		pending := c.selectCompletable(lost)
 		commands := make([]*pb.CompletionCommand, len(pending))
 		for index, cycle := range pending {
 			commands[index] = &pb.CompletionCommand{Kind: &pb.CompletionCommand_CompleteLegs{CompleteLegs: cycle.claim}}
@@ -222,9 +250,31 @@ func (c *completer) completeCycles(ctx context.Context, lost []*lostCycle) error
 		for index, cycle := range pending {
 			cycle.result = results[index]
 		}
-		previousCount, pending = len(pending), slices.DeleteFunc(pending, (*lostCycle).isCompleted)
+		hasProgress = slices.ContainsFunc(pending, (*lostCycle).isCompleted)
 	}
 	return nil
+}
+
+// selectCompletable holds back each inferred leg that could take a debt which a waiting leg of its pair names.
+func (c *completer) selectCompletable(lost []*lostCycle) (selected []*lostCycle) {
+	isNamed := map[partyPair]bool{}
+	for _, cycle := range lost {
+		for _, leg := range cycle.iterateLegs(c.target.Number) {
+			if cycle.isWaiting() && cycle.obstacle == "" && len(leg.Allocations) > 0 && leg.GetPurpose() == nil {
+				isNamed[partyPair{leg.Payer, leg.Payee}] = true
+			}
+		}
+	}
+	for _, cycle := range lost {
+		isCompletable := cycle.isWaiting() && cycle.obstacle == ""
+		for _, leg := range cycle.iterateLegs(c.target.Number) {
+			isCompletable = isCompletable && (len(leg.Allocations) > 0 || !isNamed[partyPair{leg.Payer, leg.Payee}])
+		}
+		if isCompletable {
+			selected = append(selected, cycle)
+		}
+	}
+	return selected
 }
 
 // executeCommands returns the result of each of commands, which apply in order.
@@ -252,6 +302,11 @@ func (c *completer) submitCommands(ctx context.Context, batch []*pb.LedgerComman
 	case response := <-responses:
 		if response.Cursor == 0 {
 			return nil, fmt.Errorf("write to %s: %w", c.target.Name, response.Results[0].Error)
+		}
+		for _, result := range response.Results {
+			if result.Error.GetRetryable() {
+				return nil, fmt.Errorf("write to %s: %w", c.target.Name, result.Error)
+			}
 		}
 		return response.Results, nil
 	}

@@ -84,7 +84,7 @@ func (f *fixture) loseWrites(groups []string, write func()) {
 
 func (f *fixture) completeLegs(completedLegCount int, members ...completion.Member) {
 	f.t.Helper()
-	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1, false)
+	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1)
 	if report == nil || (err != nil) != (len(members) > 0) {
 		f.t.Fatalf("report=%+v and err=%v, expected an error only while a leg lacks funds", report, err)
 	}
@@ -122,7 +122,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
-	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); !errors.Is(err, completion.ErrNoLoss) {
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); !errors.Is(err, completion.ErrNoLoss) {
 		t.Fatalf("err=%v before any loss, expected ErrNoLoss", err)
 	}
 	f.depositFunds(1, "alice", 10*amount)
@@ -211,7 +211,7 @@ func checkLossOfLedgerAndShard(t *testing.T, overrides ...string) {
 	})
 	expectReport := func(completedLegCount int, expected ...completion.Member) {
 		t.Helper()
-		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+		report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
 		if report == nil || (err != nil) != (len(expected) > 0) || !slices.Equal(report.ShardsWithLoss, []uint32{1}) ||
 			report.CompletedLegCount != completedLegCount || !reflect.DeepEqual(report.Members, append([]completion.Member{}, expected...)) {
 			t.Fatalf("report=%+v and err=%v, expected completed_leg_count=%d, members=%+v, and an error only while a debt is lost",
@@ -269,7 +269,7 @@ func TestInferredLegIsListedAndLeavesTheDebtOfAClientsCycle(t *testing.T) {
 	// The repetition in another order makes the client's debt the pair's oldest.
 	f.postRing("named", both, "alice", "bob")
 	f.postRing("found", both, "alice", "bob")
-	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
 	if err != nil || report.CompletedLegCount != 2 || len(report.InferredLegs) != 1 {
 		t.Fatalf("report=%+v and err=%v, expected two completed legs, of which one is inferred", report, err)
 	}
@@ -296,7 +296,7 @@ func TestFoundCycleIsInferredOnTwoLostLedgers(t *testing.T) {
 		ledger           uint32
 		expectedLegCount int
 	}{{1, 1}, {2, 1}, {1, 0}} {
-		report, err := completion.CompleteLegs(t.Context(), f.Access, run.ledger, false)
+		report, err := completion.CompleteLegs(t.Context(), f.Access, run.ledger)
 		if err != nil || report.InferredLegCount != run.expectedLegCount || len(report.MissingLegs) > 0 {
 			t.Fatalf("report=%+v and err=%v, expected inferred_leg_count=%d and no missing leg", report, err, run.expectedLegCount)
 		}
@@ -319,7 +319,7 @@ func TestLostRestrictionsForAllLedgersAreRestoredOnce(t *testing.T) {
 	}
 	expectSuspended := func(expectedRestored []string, expected map[string]bool) {
 		t.Helper()
-		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+		report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
 		if err != nil || !slices.Equal(report.RestoredControls, expectedRestored) {
 			t.Fatalf("report=%+v and err=%v, expected restored_controls=%v", report, err, expectedRestored)
 		}
@@ -359,11 +359,11 @@ func TestRestoredSuspensionDoesNotBlockALaterRun(t *testing.T) {
 		_, err := f.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{RequestId: "default", Participant: "alice", Suspended: new(true)})
 		require.NoError(t, err)
 	})
-	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); err == nil || len(report.RestoredControls) != 1 {
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1); err == nil || len(report.RestoredControls) != 1 {
 		t.Fatalf("report=%+v and err=%v, expected a leg without funds and a restored suspension", report, err)
 	}
 	f.depositFunds(1, "alice", amount)
-	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); err != nil || len(report.MissingLegs) > 0 {
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1); err != nil || len(report.MissingLegs) > 0 {
 		t.Fatalf("report=%+v and err=%v, expected no missing leg", report, err)
 	}
 	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
@@ -377,9 +377,8 @@ func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testin
 	f.depositFunds(1, "erin", amount)
 	f.depositFunds(2, "grace", amount)
 	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleFoundCycle("split", []uint32{1, 1, 2}, "erin", "frank", "grace") })
-	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
-	require.NoError(t, err)
-	if len(report.MissingLegs) > 0 {
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	if report != nil && len(report.MissingLegs) > 0 {
 		causes := []completion.Cause{completion.CauseUnknownParty}
 		expected := []completion.Member{
 			{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: causes}, {Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: causes},
@@ -402,6 +401,6 @@ func TestKnownIssueClientsLegWithSeveralDebtsIsCompletedWithoutItsShard(t *testi
 	submission := f.postRing("split", []uint32{1, 2}, "alice", "bob")
 	submission.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "split", Amount: 1}, {ObligationId: "other", Amount: amount - 1}}
 	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(submission) })
-	_, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
 	knownissue.ExpectFailure(t, "lost legs lack funds or debts", err)
 }

@@ -83,29 +83,7 @@ func (c *completer) inferLostCycles(ctx context.Context, listed []*lostCycle) ([
 			cycle.obstacle = CauseLostDebt
 		}
 	}
-	orderNamedDebtsFirst(inferred, c.target.Number)
 	return inferred, nil
-}
-
-// orderNamedDebtsFirst moves each client's cycle before the first found cycle with the same pair on ledger. That one pays
-// the pair's oldest debt, which is the client's if lost posts were repeated in another order. The other cycles keep their
-// order, in which their funds have sufficed.
-func orderNamedDebtsFirst(cycles []*lostCycle, ledger uint32) {
-	type pair struct{ payer, payee string }
-	firstFoundRanks, ranks := map[pair]int{}, map[*lostCycle]int{}
-	for index, cycle := range cycles {
-		ranks[cycle] = 2 * index
-		for _, leg := range cycle.iterateLegs(ledger) {
-			key := pair{leg.Payer, leg.Payee}
-			foundRank, hasFound := firstFoundRanks[key]
-			if isFound := swap.IsFinderID(cycle.SubmissionId); isFound && !hasFound {
-				firstFoundRanks[key] = ranks[cycle]
-			} else if !isFound && hasFound {
-				ranks[cycle] = min(ranks[cycle], foundRank-1)
-			}
-		}
-	}
-	slices.SortStableFunc(cycles, func(left, right *lostCycle) int { return cmp.Compare(ranks[left], ranks[right]) })
 }
 
 // describeTerms returns a cycle whose legs have only their ledgers.

@@ -141,8 +141,11 @@ func (c *lostCycle) getCause() Cause {
 	switch result := c.result; {
 	case c.obstacle != "":
 		return c.obstacle
-	case result == nil:
+	case c.claim == nil:
 		return CauseNoClaim
+	case result == nil:
+		// selectCompletable has held it back.
+		return CauseLostDebt
 	case result.Error != nil:
 		return CauseRejection
 	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION && c.shard == nil:

@@ -39,6 +39,11 @@ func (c *lostCycle) isCompleted() bool {
 	return c.result != nil && c.result.Error == nil && c.result.Refusal == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+// isWaiting is true while another ledger has paid its legs and the ledger has not.
+func (c *lostCycle) isWaiting() bool { return c.claim != nil && !c.isCompleted() }
+
+type partyPair struct{ payer, payee string }
+
 // iterateLegs yields the legs on ledger, with their indexes.
 func (c *lostCycle) iterateLegs(ledger uint32) iter.Seq2[int, *pb.Leg] {
 	return func(yield func(int, *pb.Leg) bool) {

@@ -296,6 +296,16 @@ const (
 // Replication, the log archive and backups.
 
 // Accepted losses and restores.
+const (
+	// VersionWaitingLegs: no hold, value date or amount of a debt refuses a lost leg. While one waits, a ledger admits the
+	// payments that fund it, keeps its debts, and cannot be resumed.
+	VersionWaitingLegs = 8
+	// VersionStatedPayouts: only an operator's is_already_paid sets a withdrawal off against a lost payout, and an
+	// operator may confirm a withdrawal while payments are suspended.
+	VersionStatedPayouts = 8
+	// VersionFencedIncarnations: a ledger takes a new incarnation ID once its vault has started another.
+	VersionFencedIncarnations = 8
+)
 
 // The vault and imports.
 

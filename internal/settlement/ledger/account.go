@@ -70,7 +70,12 @@ func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 		return &pb.LedgerResult{Error: err}
 	}
 	isDeposit, payer := command.Payer == swap.Issuer, l.accounts.FindNumber(command.Payer)
-	if payer != compact.None && l.accounts.GetAccount(payer).IsSuspended() {
+	if !isDeposit && command.Payee != swap.Issuer {
+		if rejection := l.admitFundingPayment(command.Payer, command.Payee, command.Amount); rejection != nil {
+			return rejection
+		}
+	}
+	if payer != compact.None && l.accounts.GetAccount(payer).IsSuspended() && !l.isStatedAsPaid(command) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED,
 			"payer=%q is suspended on ledger=%d", command.Payer, l.config.ID)
 	}

@@ -36,6 +36,9 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	amount := cmp.Or(command.Amount, target.GetAmount())
+	if rejection := l.checkDebtUnawaited(target); rejection != nil && amount < target.GetAmount() {
+		return rejection
+	}
 	switch {
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && (command.Operator == "" || amount > target.GetAmount()):
 		return l.rejectSuspended(command.Debtor)
@@ -70,6 +73,9 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 			return repeated
 		}
 		return l.rejectChange(command.Debtor, command.Id)
+	}
+	if rejection := l.checkDebtUnawaited(target); rejection != nil {
+		return rejection
 	}
 	if l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)

@@ -125,11 +125,11 @@ func (l *Ledger) applyChainEvent(event *pb.ChainEvent, isUnknownName bool) {
 	l.backing.DepositedTotal += event.Deposit
 	switch {
 	case event.IncarnationId != 0:
-		l.backing.IsIncarnationStarted = event.IncarnationId == l.backing.IncarnationId
+		l.observeIncarnation(event.IncarnationId)
 	case event.Deposit == 0:
 		l.recordPayment(event.Address, event.PaidTotal)
 	case isUnknownName || l.isRetired() || !l.creditDeposit(event):
-		l.orderPayout(event.Address, event.Deposit)
+		l.changePayout(event.Address, payoutChange{ordered: event.Deposit})
 	}
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Chain{Chain: event}})
 }

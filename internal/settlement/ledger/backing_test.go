@@ -58,6 +58,15 @@ func (f *fixture) requestPayout(payer, address string, amount int64, expected pb
 	f.expectCode(&pb.TransferCommand{RequestId: f.newRequestID(), Payer: payer, Payee: swap.Issuer, Amount: amount, Beneficiary: address}, expected)
 }
 
+func buildPaidWithdrawal(id, payer, address string, amount int64) *pb.TransferCommand {
+	return &pb.TransferCommand{RequestId: id, Payer: payer, Payee: swap.Issuer, Amount: amount, Beneficiary: address, IsAlreadyPaid: true}
+}
+
+func (f *fixture) repeatPayout(payer, address string, amount int64, expected pb.ErrorCode) {
+	f.t.Helper()
+	f.asOperator("olga").expectWrite(buildPaidWithdrawal(f.newRequestID(), payer, address, amount), expected)
+}
+
 func (f *fixture) requestResumption(expected pb.ErrorCode) {
 	f.t.Helper()
 	f.expectCode(&pb.SetPausedCommand{RequestId: f.newRequestID()}, expected)
@@ -164,9 +173,9 @@ func (f *fixture) expectRecoveryOfLostPayout() {
 	f.applyChainEvent(&pb.ChainEvent{PaidTotal: 61})
 	f.startIncarnation()
 	f.requestResumption(codeInvalid)
-	f.requestPayout("alice", "0xab", 62, codePaymentsSuspended)
-	f.requestPayout("alice", "0xAB", 60, codeSuccess)
-	f.requestPayout(unknownName, "0xab", 1, codeSuccess)
+	f.repeatPayout("alice", "0xab", 62, codePaymentsSuspended)
+	f.repeatPayout("alice", "0xAB", 60, codeSuccess)
+	f.repeatPayout(unknownName, "0xab", 1, codeSuccess)
 	f.applyChainEvent(&pb.ChainEvent{Participant: "bob", Deposit: 1})
 	f.requestPayout("alice", "0xcd", 40, codePaymentsSuspended)
 	f.requestResumption(codeSuccess)
@@ -233,18 +242,136 @@ func TestOperatorRepeatsThePaymentsThatFundedALostPayout(t *testing.T) {
 
 			f.asMember("alice").expectWrite(buildTransfer("alice", "bob", 1, ""), codePaymentsSuspended)
 			olga.expectWrite(buildTransfer("alice", swap.Issuer, 10, "0xcd"), codePaymentsSuspended)
-			unfunded := buildTransfer("bob", swap.Issuer, 30, "0xab")
+			unfunded := buildPaidWithdrawal("unfunded", "bob", "0xab", 30)
 			olga.expectWrite(unfunded, codePaymentsSuspended)
 			approval := olga.expectWrite(buildTransfer("alice", "bob", 50, ""), codeApprovalPending).Approval
 			f.asOperator("omar").decideApproval(approval.Id, pb.ApprovalApproved, codeSuccess)
 			olga.expectWrite(unfunded, codeSuccess)
 			f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
 			olga.expectWrite(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Operator: "olga"}, codeSuccess)
-			olga.expectWrite(buildTransfer("bob", swap.Issuer, 30, "0xab"), codeSuccess)
+			f.repeatPayout("bob", "0xab", 30, codeSuccess)
 			olga.expectWrite(buildTransfer("alice", "bob", 1, ""), codePaymentsSuspended)
 			f.requestResumption(codeSuccess)
 			f.expectFunds("alice", 40, 0, 0)
 			f.expectFunds("bob", 0, 0, 0)
+		})
+	}
+}
+
+// newFixtureWithLostPayout returns a restored ledger on which alice and bob have 100, and whose vault has paid 60 to 0xab.
+func newFixtureWithLostPayout(t *testing.T, version uint8) *fixture {
+	f := newFixture(t)
+	f.version = version
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+	f.applyChainEvent(&pb.ChainEvent{Participant: "bob", Deposit: 100})
+	f.applyLossEntry(lossEntries["restore"])
+	f.applyChainEvent(&pb.ChainEvent{PaidTotal: 60})
+	f.startIncarnation()
+	return f
+}
+
+func (f *fixture) expectUnpaidAmount(expected int64) {
+	f.t.Helper()
+	if payouts := f.readBacking(9).Payouts; len(payouts) != 1 || payouts[0].OrderedTotal-payouts[0].PaidTotal != expected {
+		f.t.Fatalf("payouts=%v, expected one with %d to pay", payouts, expected)
+	}
+}
+
+func TestOnlyAnOperatorsStatementSetsOffALostPayout(t *testing.T) {
+	t.Parallel()
+	newFixtureWithLostPayout(t, machine.VersionStatedPayouts-1).requestPayout("bob", "0xab", 60, codeSuccess)
+
+	f := newFixtureWithLostPayout(t, machine.VersionStatedPayouts)
+	olga, stated := f.asOperator("olga"), buildPaidWithdrawal("lost", "alice", "0xab", 60)
+	newRequest := &pb.TransferCommand{RequestId: "new", Payer: "bob", Payee: swap.Issuer, Amount: 60, Beneficiary: "0xab"}
+	f.asMember("bob").expectWrite(newRequest, codePaymentsSuspended)
+	olga.expectWrite(newRequest, codePaymentsSuspended)
+	f.asMember("alice").expectWrite(stated, codePaymentsSuspended)
+	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "suspension", Participant: "alice", Suspended: new(true)})
+	if withdrawal := olga.expectWrite(stated, codeSuccess).Withdrawal; withdrawal.State != pb.WithdrawalConfirmed {
+		t.Errorf("withdrawal={%v}, expected a confirmed one", withdrawal)
+	}
+	f.requestResumption(codeSuccess)
+	if stated.IsAlreadyPaid = false; !f.asMember("alice").expectWrite(stated, codeSuccess).Duplicate {
+		t.Error("the member's repetition is no duplicate")
+	}
+	f.asMember("bob").expectWrite(newRequest, codeSuccess)
+	f.repeatPayout("bob", "0xab", 10, codeInvalid)
+	f.expectUnpaidAmount(60)
+}
+
+func TestReturnedDepositIsNotSetOffAgainstALostPayout(t *testing.T) {
+	t.Parallel()
+	earlier := newFixtureWithLostPayout(t, machine.VersionStatedPayouts-1)
+	earlier.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 60})
+	earlier.requestResumption(codeSuccess)
+
+	for _, amount := range []int64{10, 60, 70} {
+		f := newFixtureWithLostPayout(t, machine.VersionStatedPayouts)
+		f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: amount})
+		f.requestResumption(codeInvalid)
+		f.repeatPayout("alice", "0xab", 60, codeSuccess)
+		f.requestResumption(codeSuccess)
+		f.expectUnpaidAmount(amount)
+	}
+}
+
+func TestLedgerThatAnotherClusterHasFencedTakesANewIncarnation(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint8{machine.VersionFencedIncarnations - 1, machine.VersionFencedIncarnations} {
+		f := newFixture(t)
+		f.version = version
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		f.startIncarnation()
+		f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+		fencedID := f.readBacking(0).Backing.IncarnationId
+		f.applyChainEvent(&pb.ChainEvent{IncarnationId: 1})
+		if isReplaced := f.readBacking(0).Backing.IncarnationId != fencedID; isReplaced != (version >= machine.VersionFencedIncarnations) {
+			t.Fatalf("version=%d has is_replaced=%t", version, isReplaced)
+		} else if isReplaced {
+			f.startIncarnation()
+			f.requestPayout("alice", "0xcd", 100, codePaymentsSuspended)
+			f.requestResumption(codeSuccess)
+			f.requestPayout("alice", "0xcd", 100, codeSuccess)
+		}
+	}
+}
+
+func TestBackedLedgerAdmitsTheTransferThatFundsALostLeg(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	f.applyChainEvent(&pb.ChainEvent{Participant: "carol", Deposit: 30})
+	f.acceptLoss(firstTimeoutMS)
+	f.startIncarnation()
+	f.requireAccepted(buildRestoreDebt("alice", "x", "bob", 30))
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 30}))
+	f.requestResumption(codeInvalid)
+	f.asMember("carol").expectWrite(&pb.TransferCommand{RequestId: "lost", Payer: "carol", Payee: "alice", Amount: 30}, codeSuccess)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "x", 30)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.requestResumption(codeSuccess)
+}
+
+func TestOperatorRecordsTheBanksPayoutsBeforeMembersCanSpend(t *testing.T) {
+	t.Parallel()
+	for name, entry := range lossEntries {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFundedFixture(t)
+			olga := f.asOperator("olga")
+			f.requireAccepted(buildWithdrawal("pending", 10))
+			f.applyLossEntry(entry)
+			olga.decideWithdrawal("pending", pb.WithdrawalVoided, codePaymentsSuspended)
+			olga.decideWithdrawal("pending", pb.WithdrawalConfirmed, codeSuccess)
+			f.repeatPayout("alice", "iban", 20, codeSuccess)
+			f.expectFunds("alice", 70, 0, 0)
+			if pending := f.listWithdrawals(&pb.PendingQuery{}).Withdrawals; len(pending) > 0 {
+				t.Errorf("pending=%v, expected none", pending)
+			}
 		})
 	}
 }

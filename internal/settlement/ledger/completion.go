@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -33,8 +32,31 @@ func (l *Ledger) checkCompleted(payer string) *pb.LedgerResult {
 	if !l.awaitsCompletion || payer == swap.Issuer {
 		return nil
 	}
+	return l.rejectUncompleted()
+}
+
+func (l *Ledger) rejectUncompleted() *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d has lost data, and makes no payment until an operator has completed its lost legs", l.config.ID)
+}
+
+// checkResumable keeps an operator from leaving cycles split by the command that ends a pause or a restore.
+func (l *Ledger) checkResumable() *pb.LedgerResult {
+	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		`ledger=%d may lack legs of settled cycles, so it cannot resume before "cervane cluster complete-legs ledger-%[1]d"`, l.config.ID)
+}
+
+// beginCompletion follows each accepted loss, after which an earlier list of waiting legs is incomplete.
+func (l *Ledger) beginCompletion() { l.awaitsCompletion, l.waitingLegs = true, waitingLegs{} }
+
+func (l *Ledger) endCompletion() {
+	if l.awaitsCompletion && l.version >= machine.VersionWaitingLegs {
+		l.completionEndedAtMS = l.timeMS
+	}
+	l.awaitsCompletion, l.waitingLegs = false, waitingLegs{}
 }
 
 // getReportedLossTimeMS returns pb.LedgerQueryResult.loss_accepted_before_ms. While a missing leg may
@@ -54,7 +76,15 @@ func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult
 		case *pb.CompletionCommand_CompleteLegs:
 			return l.completeLegs(kind.CompleteLegs)
 		case *pb.CompletionCommand_Finish:
-			l.awaitsCompletion = false
+			l.endCompletion()
+			return accepted
+		case *pb.CompletionCommand_ListWaitingLegs:
+			if l.version < machine.VersionWaitingLegs {
+				break
+			}
+			if l.awaitsCompletion {
+				l.waitingLegs.addPairs(kind.ListWaitingLegs)
+			}
 			return accepted
 		}
 	}
@@ -99,10 +129,7 @@ func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatew
 		return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 	}
 	remainder := post.BuildMessage()
-	remainder.Id, remainder.Amount = post.ID+remainderSuffix, post.Amount-int64(record.Digest)
-	if len(remainder.Id) > swap.MaxIDBytes {
-		remainder.Id = fmt.Sprintf("%x%s", sha256.Sum256([]byte(post.ID)), remainderSuffix)
-	}
+	remainder.Id, remainder.Amount = appendIDSuffix(post.ID, remainderSuffix), post.Amount-int64(record.Digest)
 	write := preparePostCommand(remainder)
 	l.invalidateProbes(hashPostKey(&write.Key))
 	return l.postObligation(write, gatewayRejection)
@@ -205,12 +232,17 @@ func (l *Ledger) reopenSwap(record *pb.SubmissionRecord, command *wire.Command) 
 // addLostLegs adds those of legs that are on this ledger, without a state, and returns why one cannot be granted.
 // The legs have distinct payers, so none takes the funds or the debts of another.
 func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason {
-	if !l.acceptsBusinessDate(state.BusinessDate) {
+	// A close that has begun in the copy cannot reach its cut-off before the completion.
+	isTrusted := l.trustsLostLeg(state.FirstTimeoutMS)
+	if !l.acceptsBusinessDate(state.BusinessDate) && (!isTrusted || state.BusinessDate < l.days.GetMinBusinessDate()) {
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	}
 	for index, source := range legs {
 		if uint32(state.Ledgers[index]) != l.config.ID {
 			continue
+		}
+		if isTrusted {
+			source = l.makeDebtsPayable(source, &state.Hashlock)
 		}
 		added := l.swaps.AddLeg(state, uint8(index))
 		added.IsSetOff, added.IsPairLeg = source.SetOff, len(source.Allocations) == 0
@@ -228,7 +260,13 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
 		// The leg has passed the controls of its own time. A later suspension or cap must not leave its cycle split.
-		if reason := l.checkCoverage(state, added, 0, 0, 0); reason != noRefusal {
+		var reason pb.RefusalReason
+		if isTrusted && len(allocations) > 0 {
+			reason = l.checkTrustedLeg(state, added)
+		} else {
+			reason = l.checkCoverage(state, added, 0, 0, 0)
+		}
+		if reason != noRefusal {
 			return reason
 		}
 	}

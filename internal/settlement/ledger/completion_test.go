@@ -45,6 +45,9 @@ func TestLedgerMovesNoMoneyUntilItsLostLegsAreCompleted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFundedFixture(t)
+			if name == "resume" {
+				f = newFundedFixtureInVersion(t, machine.VersionWaitingLegs-1)
+			}
 			f.acceptLoss(startMS + 1)
 			f.restartLedger()
 			transfer := &pb.TransferCommand{RequestId: "transfer", Payer: "alice", Payee: "bob", Amount: 1}
@@ -202,4 +205,117 @@ func TestLostLegIgnoresLaterControls(t *testing.T) {
 			f.expectFunds("bob", 30, 0, 0)
 		})
 	}
+}
+
+var finishCompletion = &pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}}
+
+func buildWaitingLegs(pairs ...*pb.WaitingLegs_Pair) *pb.CompletionCommand {
+	list := &pb.WaitingLegs{Pairs: pairs, IsFirst: true, IsLast: true}
+	return &pb.CompletionCommand{Kind: &pb.CompletionCommand_ListWaitingLegs{ListWaitingLegs: list}}
+}
+
+func TestOutdatedDebtDoesNotRefuseALostLeg(t *testing.T) {
+	t.Parallel()
+	post := &pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 30}
+	for name, copiedCommands := range map[string][]any{
+		"held by the debtor":   {post, &pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "invoice", Held: true}},
+		"held by the creditor": {post, &pb.HoldObligationCommand{RequestId: "hold", Party: "bob", Debtor: "alice", Id: "invoice", Held: true}},
+		"too small":            {&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 29}},
+		"not due":              {&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 30, ValueDate: 90_000}},
+		"cancelled":            {post, &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"}},
+	} {
+		for _, version := range []uint8{machine.VersionWaitingLegs - 1, machine.VersionWaitingLegs} {
+			t.Run(fmt.Sprintf("%s in version %d", name, version), func(t *testing.T) {
+				f, command := newFundedFixtureInVersion(t, version), buildLostLegs(buildLastLeg("s", "invoice", 30))
+				for _, copied := range copiedCommands {
+					f.requireAccepted(copied)
+				}
+				f.acceptLoss(firstTimeoutMS)
+				if version < machine.VersionWaitingLegs {
+					f.expectCompletion(command, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION, false)
+					return
+				}
+				f.expectCompletion(command, unrefused, false)
+				f.restartLedger()
+				f.expectCompletion(command, unrefused, true)
+				f.expectFunds("bob", 30, 0, 0)
+				if debt := f.getObligation("alice", "invoice"); debt.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
+					t.Errorf("obligation={%v}, expected a closed one", debt)
+				}
+			})
+		}
+	}
+}
+
+// The ledger has lost the amendment from 30 to 60, and the first leg closes the debt.
+func TestLostLegsThatExceedTheirDebtAreBothCompleted(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 30})
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCompletion(buildLostLegs(buildLastLeg("first", "invoice", 30)), unrefused, false)
+	f.expectCompletion(buildLostLegs(buildLastLeg("second", "invoice", 30)), unrefused, false)
+	f.expectFunds("bob", 60, 0, 0)
+}
+
+func TestAbandonedLegDoesNotPayItsDebtASecondTime(t *testing.T) {
+	t.Parallel()
+	f, command := newFundedFixture(t), buildLostLegs(buildLastLeg("s", "invoice", 30))
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 30})
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(finishCompletion)
+	f.requireAccepted(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice"})
+	f.expectCompletion(command, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION, false)
+	f.restartLedger()
+	f.acceptLoss(firstTimeoutMS + 1)
+	f.expectCompletion(command, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION, false)
+	f.expectFunds("bob", 30, 0, 0)
+}
+
+// Dave has paid carol, who has paid alice, whose leg of 160 has paid bob.
+func TestMembersRepeatOnlyThePaymentsThatFundAWaitingLeg(t *testing.T) {
+	t.Parallel()
+	f, leg := newFundedFixture(t), buildLostLegs(buildLastLeg("s", "invoice", 160))
+	f.depositFunds("dave", 70)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildRestoreDebt("alice", "invoice", "bob", 160))
+	transferFunds := func(payer, payee string, amount int64, expected pb.ErrorCode) {
+		t.Helper()
+		f.asMember(payer).expectWrite(&pb.TransferCommand{RequestId: payee, Payer: payer, Payee: payee, Amount: amount}, expected)
+		f.restartLedger()
+	}
+	cancellation := &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"}
+	f.expectCode(cancellation, codePaymentsSuspended)
+	transferFunds("dave", "alice", 1, codePaymentsSuspended)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 160}))
+
+	f.expectCode(cancellation, codePaymentsSuspended)
+	f.expectCode(&pb.AmendCommand{RequestId: "amend", Debtor: "alice", Id: "invoice", Amount: 1}, codePaymentsSuspended)
+	f.expectCode(&pb.SetPausedCommand{RequestId: "resume"}, codeInvalid)
+	transferFunds("dave", swap.Issuer, 1, codePaymentsSuspended)
+	transferFunds("dave", "carol", 50, codePaymentsSuspended)
+	transferFunds("carol", "alice", 50, codePaymentsSuspended)
+	transferFunds("alice", "carol", 50, codePaymentsSuspended)
+	transferFunds("dave", "carol", 50, codeSuccess)
+	transferFunds("carol", "alice", 50, codeSuccess)
+	payment := &pb.PayObligationCommand{RequestId: "payment", Debtor: "dave", Id: "z"}
+	f.asMember("dave").expectWrite(payment, codePaymentsSuspended)
+	f.requireAccepted(&pb.PostCommand{Debtor: "dave", Id: "z", Creditor: "alice", Amount: 10})
+	f.asMember("dave").expectWrite(payment, codeSuccess)
+	transferFunds("dave", "bob", 1, codePaymentsSuspended)
+
+	f.expectCompletion(leg, unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.expectFunds("bob", 160, 0, 0)
+	transferFunds("dave", "bob", 1, codeSuccess)
+}
+
+func TestLostLegOfALaterDayIsCompletedWhileTheCopysCloseHasBegun(t *testing.T) {
+	t.Parallel()
+	f, reserve := newFundedFixture(t), buildLastLeg("s", "x", 30)
+	f.requireAccepted(&pb.DayCommand{Kind: &pb.DayCommand_Advance{Advance: &pb.LedgerDay{Date: 5, Phase: pb.DayBegun}}})
+	f.acceptLoss(firstTimeoutMS)
+	reserve.Terms.BusinessDate = 6
+	f.expectCompletion(buildLostLegs(reserve), unrefused, false)
+	f.expectFunds("bob", 30, 0, 0)
 }

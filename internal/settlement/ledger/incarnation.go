@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -71,8 +72,39 @@ func (l *Ledger) isOperatorRecoveringPayouts() bool {
 	return l.backing.GetIsIncarnationStarted() && len(l.backing.Overpayments) > 0 && l.actor.IsOperator()
 }
 
-// isRepeatedPayout reports whether command is a withdrawal that the vault has already paid.
+// isStatedAsPaid reports whether an operator has sent command as the repetition of a withdrawal that was paid out.
+func (l *Ledger) isStatedAsPaid(command *pb.TransferCommand) bool {
+	return command.IsAlreadyPaid && l.version >= machine.VersionStatedPayouts && l.actor.IsOperator() && command.Payee == swap.Issuer
+}
+
+// isRepeatedPayout reports whether command is a withdrawal that was already paid out. An address and an amount do not
+// tell a lost request from a new one, so from machine.VersionStatedPayouts on only an operator's statement does.
 func (l *Ledger) isRepeatedPayout(command *pb.TransferCommand) bool {
-	payout := l.payouts.all.FindItem(strings.ToLower(command.Beneficiary))
-	return payout != nil && command.Payee == swap.Issuer && command.Amount <= payout.PaidTotal-payout.OrderedTotal
+	isCovered := command.Payee == swap.Issuer && command.Amount <= l.getOverpaidAmount(strings.ToLower(command.Beneficiary))
+	if l.version < machine.VersionStatedPayouts {
+		return isCovered
+	}
+	return l.isStatedAsPaid(command) && (isCovered || l.backing == nil)
+}
+
+// rejectUnpaidWithdrawal is retryable while the ledger may yet learn of a payment, so that the member's ID stays unused.
+func (l *Ledger) rejectUnpaidWithdrawal(command *pb.TransferCommand) *pb.LedgerResult {
+	code := pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if l.paymentsSuspended {
+		code = pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED
+	}
+	return newRejection(code, "is_already_paid is set for amount=%d, but the vault of ledger=%d has paid beneficiary=%q only %d for lost withdrawals",
+		command.Amount, l.config.ID, command.Beneficiary, l.getOverpaidAmount(strings.ToLower(command.Beneficiary)))
+}
+
+// observeIncarnation takes the vault's start of an incarnation. A vault starts no ID twice, so a ledger whose own
+// incarnation another cluster has fenced needs a new one. That cluster may have moved money, so an operator must resume it.
+func (l *Ledger) observeIncarnation(id uint64) {
+	isFenced := l.backing.IsIncarnationStarted && id != l.backing.IncarnationId
+	l.backing.IsIncarnationStarted = id == l.backing.IncarnationId
+	if isFenced && l.version >= machine.VersionFencedIncarnations {
+		l.replaceIncarnation(l.timeMS)
+		l.suspendPayments()
+		l.emitPaused()
+	}
 }

@@ -53,6 +53,9 @@ type Ledger struct {
 	paymentsSuspended bool
 	// awaitsCompletion is that of pb.LedgerStatus.
 	awaitsCompletion bool
+	waitingLegs      waitingLegs
+	// completionEndedAtMS is that of pb.LedgerSnapshotHeader.
+	completionEndedAtMS int64
 	// retiredAtMS is that of pb.LedgerStatus.
 	retiredAtMS int64
 	totals      totals
@@ -182,7 +185,9 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	if followsBackup {
 		l.suspendPayments()
 	}
-	l.awaitsCompletion = l.awaitsCompletion || entry.FollowsLoss
+	if entry.FollowsLoss {
+		l.beginCompletion()
+	}
 	if l.backing != nil && (followsBackup || entry.FollowsLoss) {
 		l.suspendPayments()
 		l.replaceIncarnation(entry.TimeMS)

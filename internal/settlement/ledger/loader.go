@@ -44,6 +44,8 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs
+	l.completionEndedAtMS = header.CompletionEndedAtMs
+	l.waitingLegs.addPairs(header.WaitingLegs)
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
 		l.resumeAtMS, l.inheritance.announcedLedgerCount = header.ResumeAtMs, header.AnnouncedLedgerCount

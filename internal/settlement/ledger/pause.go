@@ -26,7 +26,11 @@ func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 			if err := l.checkPayoutsKnown(); err != nil && l.paymentsSuspended {
 				return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s, so it cannot resume yet", err.Message)
 			}
-			l.paymentsSuspended, l.awaitsCompletion = false, false
+			if rejection := l.checkResumable(); rejection != nil {
+				return rejection
+			}
+			l.paymentsSuspended = false
+			l.endCompletion()
 		}
 		l.setPaused(command.Paused, 0)
 	case !command.Paused || leaseMS < 0 || leaseMS > maxPauseLeaseMS:

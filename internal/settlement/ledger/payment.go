@@ -13,22 +13,24 @@ import (
 // obligation. Only an operator may do so for a suspended debtor. A hold, a later
 // value date or a pause prevents netting, not payment.
 func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResult {
-	suspension := l.checkPaymentsAllowed()
-	if l.isOperatorRecoveringPayouts() {
-		suspension = nil
-	}
-	if rejection := cmp.Or(suspension, l.checkCompleted(command.Debtor)); rejection != nil {
+	if rejection := l.checkDebtPaymentAllowed(command.Debtor); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	found, target := l.findChangeable(command.Debtor, command.Id)
-	if target == nil {
+	if target == nil && l.admitsFundingPayments() {
+		// The debt's post may be lost too.
+		return l.rejectUncompleted()
+	} else if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	freeAmount := target.GetFreeAmount()
 	amount := cmp.Or(command.Amount, freeAmount)
+	if rejection := l.admitFundingOfDebt(target, amount); rejection != nil {
+		return rejection
+	}
 	switch {
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "":
 		return l.rejectSuspended(command.Debtor)

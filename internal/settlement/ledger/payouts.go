@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/pending"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -26,34 +27,57 @@ func (t *payoutTable) storePayout(payout *pb.Payout) {
 	}
 }
 
-// changePayout adds to the totals of address, and returns them. It modifies l.backing, which no query or snapshot may have.
-func (l *Ledger) changePayout(address string, orderedAmount, paidAmount int64) *pb.Payout {
+// payoutChange has the amounts to add to the totals of an address. repeated is the part of ordered that was paid before.
+type payoutChange struct{ ordered, paid, repeated int64 }
+
+// getOverpaidAmount returns what the vault has paid to address for lost withdrawals that are yet to be repeated.
+func (l *Ledger) getOverpaidAmount(address string) int64 {
+	for _, overpayment := range l.backing.GetOverpayments() {
+		if overpayment.Address == address {
+			return overpayment.PaidTotal - overpayment.OrderedTotal
+		}
+	}
+	return 0
+}
+
+// changePayout returns the new totals of address. It modifies l.backing, which no query or snapshot may have.
+func (l *Ledger) changePayout(address string, change payoutChange) *pb.Payout {
 	previous := l.payouts.all.FindItem(address)
 	payout := &pb.Payout{
-		Address: address, OrderedTotal: previous.GetOrderedTotal() + orderedAmount, PaidTotal: previous.GetPaidTotal() + paidAmount,
+		Address: address, OrderedTotal: previous.GetOrderedTotal() + change.ordered, PaidTotal: previous.GetPaidTotal() + change.paid,
 	}
 	l.payouts.storePayout(payout)
+	overpaidAmount := payout.PaidTotal - payout.OrderedTotal
+	if l.version >= machine.VersionStatedPayouts {
+		// A new order, such as the return of a deposit, is owed in addition to a lost one.
+		overpaidAmount = max(overpaidAmount, l.getOverpaidAmount(address)-change.repeated)
+	}
 	backing := l.backing
-	backing.OrderedTotal, backing.PaidTotal = backing.OrderedTotal+orderedAmount, backing.PaidTotal+paidAmount
+	backing.OrderedTotal, backing.PaidTotal = backing.OrderedTotal+change.ordered, backing.PaidTotal+change.paid
 	backing.Overpayments = slices.DeleteFunc(backing.Overpayments, func(other *pb.Payout) bool { return other.Address == address })
-	if payout.PaidTotal > payout.OrderedTotal {
-		backing.Overpayments = append(backing.Overpayments, payout)
+	if overpaidAmount > 0 {
+		backing.Overpayments = append(backing.Overpayments,
+			&pb.Payout{Address: address, OrderedTotal: payout.PaidTotal - overpaidAmount, PaidTotal: payout.PaidTotal})
 	}
 	return payout
 }
 
-func (l *Ledger) orderPayout(address string, amount int64) *pb.Payout {
-	return l.changePayout(address, amount, 0)
-}
-
 func (l *Ledger) recordPayment(address string, paidTotal int64) {
-	l.changePayout(address, 0, max(paidTotal-l.payouts.all.FindItem(address).GetPaidTotal(), 0))
+	l.changePayout(address, payoutChange{paid: max(paidTotal-l.payouts.all.FindItem(address).GetPaidTotal(), 0)})
 }
 
 // orderWithdrawalPayout completes a new withdrawal of a backed ledger.
-func (l *Ledger) orderWithdrawalPayout(withdrawal *pb.Withdrawal) {
+func (l *Ledger) orderWithdrawalPayout(withdrawal *pb.Withdrawal, isStatedAsPaid bool) {
 	l.backing, withdrawal.Beneficiary = proto.CloneOf(l.backing), strings.ToLower(withdrawal.Beneficiary)
-	withdrawal.PayoutTotal = l.orderPayout(withdrawal.Beneficiary, withdrawal.Amount).OrderedTotal
+	change := payoutChange{ordered: withdrawal.Amount}
+	if isStatedAsPaid {
+		change.repeated = withdrawal.Amount
+	}
+	payout := l.changePayout(withdrawal.Beneficiary, change)
+	if withdrawal.PayoutTotal = payout.OrderedTotal; isStatedAsPaid {
+		// A returned deposit may have been ordered since the payment.
+		withdrawal.PayoutTotal = min(payout.OrderedTotal, payout.PaidTotal)
+	}
 }
 
 // isPaidOut can be true of a new withdrawal, if that repeats one which the ledger has lost.

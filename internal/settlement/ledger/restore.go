@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -21,19 +22,44 @@ func markRestoredDays(days *pb.DayState) {
 	}
 }
 
-// checkTransferAllowed is checkPaymentsAllowed and checkCompleted, except for the transfers that repeat and fund lost payouts.
+// checkTransferAllowed is checkPaymentsAllowed and checkCompleted, except for the transfers that repeat and fund lost payouts,
+// and for those on which admitFundingPayment decides.
 func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerResult {
-	isRepeatedPayout := l.paymentsSuspended && l.isRepeatedPayout(command)
+	isStatedAsPaid := l.isStatedAsPaid(command)
+	isRepeatedPayout := (l.paymentsSuspended || isStatedAsPaid) && l.isRepeatedPayout(command)
 	switch {
+	case isStatedAsPaid && !isRepeatedPayout:
+		return l.rejectUnpaidWithdrawal(command)
 	case isRepeatedPayout && l.checkFreeFunds(l.accounts.FindNumber(command.Payer), command.Payer, command.Amount) != nil:
 		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 			"payer=%q lacks amount=%d on ledger=%d; an operator must first repeat the lost payments to it", command.Payer, command.Amount, l.config.ID)
+	case isStatedAsPaid, l.admitsFundingPayments() && command.Payer != swap.Issuer && command.Payee != swap.Issuer:
+		return nil
 	case l.isOperatorRecoveringPayouts() && (isRepeatedPayout || command.Payee != swap.Issuer):
 		return nil
 	case isRepeatedPayout:
 		return l.checkCompleted(command.Payer)
 	}
 	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer))
+}
+
+// checkDebtPaymentAllowed is checkTransferAllowed for the payment of a debt.
+func (l *Ledger) checkDebtPaymentAllowed(debtor string) *pb.LedgerResult {
+	switch {
+	case l.admitsFundingPayments():
+		return nil
+	case l.isOperatorRecoveringPayouts():
+		return l.checkCompleted(debtor)
+	}
+	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(debtor))
+}
+
+// checkDecisionAllowed refuses to void a withdrawal whose confirmation may be lost. A confirmation moves no money.
+func (l *Ledger) checkDecisionAllowed(command *pb.DecideWithdrawalRequest) *pb.LedgerResult {
+	if command.State == pb.WithdrawalConfirmed && l.version >= machine.VersionStatedPayouts {
+		return nil
+	}
+	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Participant))
 }
 
 // checkPaymentsAllowed returns a rejection while payments are suspended. That

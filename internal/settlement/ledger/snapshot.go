@@ -95,6 +95,8 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		PendingWithdrawals:      l.withdrawals.ListItems(),
 		Backing:                 l.backing,
 		Payouts:                 l.payouts.all.ListItems(),
+		WaitingLegs:             l.waitingLegs.buildMessage(),
+		CompletionEndedAtMs:     l.completionEndedAtMS,
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

@@ -42,6 +42,7 @@ var unstoredFields = []string{
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
 	"payoutTable.unpaid", "Table[github.com/cervane/cervane/proto/cervane/v1.Payout].positions",
+	"waitingLegs.outgoing", "waitingLegs.incoming",
 	"withdrawalTable.total", "withdrawalTable.counts",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",

@@ -49,6 +49,9 @@ func computeRequestDigest(command *pb.LedgerCommand) uint64 {
 		operator = &kind.Amend.Operator
 		defer func(isLacking bool) { kind.Amend.LacksFundsPermission = isLacking }(kind.Amend.LacksFundsPermission)
 		kind.Amend.LacksFundsPermission = false
+	case *pb.LedgerCommand_Transfer:
+		defer func(isPaid bool) { kind.Transfer.IsAlreadyPaid = isPaid }(kind.Transfer.IsAlreadyPaid)
+		kind.Transfer.IsAlreadyPaid = false
 	case *pb.LedgerCommand_CancelObligation:
 		operator = &kind.CancelObligation.Operator
 	case *pb.LedgerCommand_PayObligation:
@@ -112,7 +115,7 @@ func (l *Ledger) applyOnce(
 	if rejection := command.Rejection; rejection != nil && l.version >= machine.VersionStoredRejections {
 		command.Rejection = nil
 		execute = func() *pb.LedgerResult {
-			if rejection == errApprovalNeeded && l.isOperatorRecoveringPayouts() {
+			if rejection == errApprovalNeeded && (l.isOperatorRecoveringPayouts() || l.admitsFundingPayments() || command.GetTransfer().GetIsAlreadyPaid()) {
 				return &pb.LedgerResult{Error: rejection}
 			}
 			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})

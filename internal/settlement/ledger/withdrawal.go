@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -79,11 +77,13 @@ func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
 			Beneficiary: command.Beneficiary, Reference: command.Reference, State: pb.WithdrawalPending, RequestedAtMs: l.timeMS,
 		}
 		if l.backing != nil {
-			l.orderWithdrawalPayout(result.Withdrawal)
+			l.orderWithdrawalPayout(result.Withdrawal, l.isStatedAsPaid(command))
 		}
 		l.withdrawals.addWithdrawal(result.Withdrawal)
 		l.emitWithdrawal(result.Withdrawal)
-		if l.isPaidOut(result.Withdrawal) {
+		if l.isStatedAsPaid(command) {
+			result.Withdrawal = l.endWithdrawal(result.Withdrawal, pb.WithdrawalConfirmed, l.describeActor().Subject, "")
+		} else if l.isPaidOut(result.Withdrawal) {
 			result.Withdrawal = l.endWithdrawal(result.Withdrawal, pb.WithdrawalConfirmed, "", "")
 		}
 	}
@@ -99,8 +99,7 @@ func (l *Ledger) decideWithdrawal(command *pb.DecideWithdrawalRequest) *pb.Ledge
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"ledger=%d has a vault, which may pay a withdrawal at any time, so no operator decides it", l.config.ID)
 	}
-	// After a loss of data, an earlier decision may be missing.
-	if rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Participant)); rejection != nil {
+	if rejection := l.checkDecisionAllowed(command); rejection != nil {
 		return rejection
 	}
 	withdrawal := l.findWithdrawal(command.Participant, command.Id)

@@ -97,8 +97,8 @@ func (r *lossRun) execute(ctx context.Context, runner *cases.Runner) error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.api.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "resumption", Ledger: r.ledger}); err != nil {
-		return fmt.Errorf("resume ledger=%d: %w", r.ledger, err)
+	if err := completion.AbandonLegs(ctx, r.Access, r.ledger); err != nil {
+		return fmt.Errorf("abandon the missing legs of ledger=%d: %w", r.ledger, err)
 	}
 	completedCount := first.CompletedLegCount + last.CompletedLegCount
 	runner.AddCheck(completedCount > 0, "lost legs are completed", "%s: %d completed, %d of them inferred; %d missing",
@@ -204,7 +204,7 @@ func (r *lossRun) loseWrites(ctx context.Context) (*completion.Report, error) {
 func (r *lossRun) completeLegs(ctx context.Context) (*completion.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	report, err := completion.CompleteLegs(ctx, r.Access, r.ledger, false)
+	report, err := completion.CompleteLegs(ctx, r.Access, r.ledger)
 	if report != nil {
 		return report, nil
 	}

@@ -24,6 +24,8 @@ import (
 const (
 	// inheritanceInterval separates the checks for an added ledger, and the attempts to open one.
 	inheritanceInterval = 200 * time.Millisecond
+	// lossCheckInterval separates the checks of an open ledger, which an accepted loss can leave without its controls.
+	lossCheckInterval = time.Second
 	// inheritanceBatchSize keeps a command below 200 KB.
 	inheritanceBatchSize = 1000
 )
@@ -37,7 +39,10 @@ func (s *Service) OpenAddedLedgers(ctx context.Context) {
 		for ledgers := s.groups.ListLedgers(); knownCount < len(ledgers); knownCount++ {
 			sources, target := ledgers[:knownCount], ledgers[knownCount]
 			tasks.Go(func() {
-				for s.copyControls(ctx, sources, target) != nil && wait.SleepUnlessDone(ctx, inheritanceInterval) {
+				for interval := time.Duration(0); wait.SleepUnlessDone(ctx, interval); {
+					if interval = inheritanceInterval; s.copyControls(ctx, sources, target) == nil {
+						interval = lossCheckInterval
+					}
 				}
 			})
 		}
@@ -47,26 +52,28 @@ func (s *Service) OpenAddedLedgers(ctx context.Context) {
 	}
 }
 
-func isAwaitingControls(ctx context.Context, ledger *groupclient.Ledger) (bool, *pb.Error) {
+func readLedgerStatus(ctx context.Context, ledger *groupclient.Ledger) (*pb.LedgerStatus, *pb.Error) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
 	result, err := ledger.ExecuteQuery(ctx, query)
-	return result.GetStatus().GetAwaitsControls(), err
+	return result.GetStatus(), err
 }
 
 func (s *Service) copyControls(ctx context.Context, sources []*groupclient.Ledger, target *groupclient.Ledger) *pb.Error {
-	if isAwaiting, err := isAwaitingControls(ctx, target); !isAwaiting {
+	targetStatus, err := readLedgerStatus(ctx, target)
+	if !targetStatus.GetAwaitsControls() {
 		return err
 	}
 	// A change for all ledgers that omits target then either precedes the reads or is refused.
 	announcement := &pb.LedgerCommand{Kind: &pb.LedgerCommand_AnnounceLedger{AnnounceLedger: target.Number}}
-	err := apierror.GetFirst(concurrent.MapItems(sources, func(source *groupclient.Ledger) *pb.Error {
-		isAwaiting, err := isAwaitingControls(ctx, source)
-		if isAwaiting {
+	err = apierror.GetFirst(concurrent.MapItems(sources, func(source *groupclient.Ledger) *pb.Error {
+		status, err := readLedgerStatus(ctx, source)
+		if status.GetAwaitsControls() {
 			err = pb.NewError(apierror.Unavailable, "%s awaits its own controls", source.Name)
 		}
 		return cmp.Or(err, source.ExecuteCommand(ctx, announcement).Error)
 	})...)
-	if err == nil {
+	// A ledger that awaits its lost legs takes no step of a close, and needs its accounts for those legs.
+	if err == nil && !targetStatus.AwaitsCompletion {
 		err = closing.CheckAddedLedger(ctx, s.environment, target.Number)
 	}
 	if err != nil {

@@ -41,6 +41,12 @@ func routeWithdrawalRequest(client *access.Caller, request *pb.WithdrawalRequest
 	transfer := routed.command.GetTransfer()
 	transfer.Beneficiary, transfer.Reference = request.Beneficiary, request.Reference
 	routed.minVersion = machine.VersionPendingWithdrawals
+	if transfer.IsAlreadyPaid = request.IsAlreadyPaid; request.IsAlreadyPaid {
+		routed.minVersion = machine.VersionStatedPayouts
+		if !client.IsOperator() {
+			return routed, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "only an operator may set is_already_paid")
+		}
+	}
 	return routed, apierror.GetFirst(err, lookalike.ValidateNewID("beneficiary", request.Beneficiary),
 		wire.ValidateText("reference", request.Reference))
 }

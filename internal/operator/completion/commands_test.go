@@ -1,0 +1,99 @@
+package completion_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cli"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func startFixture(t *testing.T, overrides ...string) *fixture {
+	t.Helper()
+	started := clustertest.Start(t, append([]string{"ledger_count=2", "finder_count=0", "first_timeout=5s"}, overrides...)...)
+	return &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+}
+
+// runCommand returns an error with the output of a command that fails.
+func (f *fixture) runCommand(arguments ...string) error {
+	var output strings.Builder
+	if status := cli.Run(cli.Extension{}, append(arguments, "--cluster", filepath.Dir(f.ClusterFile)), strings.NewReader(""), &output, &output); status != 0 {
+		return fmt.Errorf("%q has exit_status=%d: %s", arguments, status, &output)
+	}
+	return nil
+}
+
+func (f *fixture) createBackup() (directory string) {
+	f.t.Helper()
+	directory = filepath.Join(f.t.TempDir(), "backup")
+	require.NoError(f.t, f.runCommand("cluster", "backup", directory))
+	return directory
+}
+
+// wipeNodes erases the disks of targets at once, and starts them again.
+func (f *fixture) wipeNodes(targets ...string) {
+	f.t.Helper()
+	var restarts []func()
+	for _, target := range targets {
+		_, restart := f.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: target})
+		restarts = append(restarts, restart)
+	}
+	for _, restart := range restarts {
+		restart()
+	}
+	require.NoError(f.t, f.WaitUntilReady(f.t.Context(), config.BackupArchiveID))
+}
+
+func TestCopiesFromBackupsAreALoggedLossWithoutAnyWitness(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	submission := f.postRing("split", []uint32{1, 2}, "alice", "bob")
+	earlierBackup := f.createBackup()
+	f.settleCycle(submission)
+	laterBackup := f.createBackup()
+	f.wipeNodes("archive-1", "ledger/1", "ledger/2", "coordinator", "gateway-1")
+
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "coordinator-1", "--backup", laterBackup))
+	err := f.runCommand("cluster", "accept-loss", "ledger-1", "--backup", earlierBackup)
+	if err == nil || !strings.Contains(err.Error(), "accept-loss ledger-2") {
+		t.Errorf("err=%v, expected the advice to accept the loss of ledger-2", err)
+	}
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "ledger-2", "--backup", laterBackup))
+	f.RequireReady()
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
+	for _, id := range f.Config.Settings.ListGroups() {
+		group := f.NewGroupClient(id.Role, id.Group)
+		if losses := group.GetStatus(t.Context())[0].AcceptedLosses; len(losses) != 1 {
+			t.Errorf("%s has accepted_losses=%v, expected one", id.GetGroupName(), losses)
+		}
+		group.Close()
+	}
+}
+
+func TestAddedLedgerThatContinuesEmptyInheritsItsControlsAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	require.NoError(t, f.runCommand("day", "schedule", "23:59", "--time-zone", "Asia/Tokyo"))
+	require.NoError(t, f.runCommand("cluster", "add", "ledger"))
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(3, "bob", amount)
+	f.settleCycle(f.postRing("split", []uint32{1, 3}, "alice", "bob"))
+	f.wipeNodes("archive-1", "ledger/3")
+
+	if err := f.runCommand("cluster", "accept-loss", "ledger-3"); err == nil || !strings.Contains(err.Error(), "INSUFFICIENT_FUNDS") {
+		t.Fatalf("err=%v, expected a leg that waits for its funds", err)
+	}
+	f.depositFunds(3, "bob", amount)
+	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-3"))
+	if account, err := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 3, Participant: "alice"}); account.GetBalance() != amount {
+		t.Errorf("account={%v} and err=%v, expected balance=%d", account, err, amount)
+	}
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A lost leg may have been funded by a payment that is lost too. So a ledger that knows its waiting legs admits the
+// payments that bring their payers the missing funds, and keeps their funds and debts from every other write.
+
+// waitingPair has no payee for a payment to a waiting leg's payer, whose own payer has lacked the funds.
+type waitingPair struct{ payer, payee string }
+
+// waitingLegs is empty unless the ledger awaits its completion.
+type waitingLegs struct {
+	// cash is that of pb.WaitingLegs.Pair.
+	cash map[waitingPair]int64
+	// outgoing and incoming sum the cash of the legs by participant.
+	outgoing, incoming map[string]int64
+	// isListed is false until the operator's search has listed every waiting leg.
+	isListed bool
+}
+
+// addPairs takes nil too.
+func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
+	if list.GetIsFirst() || list != nil && w.cash == nil {
+		*w = waitingLegs{cash: map[waitingPair]int64{}, outgoing: map[string]int64{}, incoming: map[string]int64{}}
+	}
+	for _, pair := range list.GetPairs() {
+		if w.cash[waitingPair{pair.Payer, pair.Payee}] += pair.Cash; pair.Payee != "" {
+			w.outgoing[pair.Payer] += pair.Cash
+			w.incoming[pair.Payee] += pair.Cash
+		}
+	}
+	w.isListed = list.GetIsLast()
+}
+
+// buildMessage returns the argument of addPairs that rebuilds w.
+func (w *waitingLegs) buildMessage() *pb.WaitingLegs {
+	if w.cash == nil && !w.isListed {
+		return nil
+	}
+	list := &pb.WaitingLegs{IsFirst: true, IsLast: w.isListed}
+	for pair, cash := range w.cash {
+		list.Pairs = append(list.Pairs, &pb.WaitingLegs_Pair{Payer: pair.payer, Payee: pair.payee, Cash: cash})
+	}
+	slices.SortFunc(list.Pairs, func(left, right *pb.WaitingLegs_Pair) int {
+		return cmp.Or(cmp.Compare(left.Payer, right.Payer), cmp.Compare(left.Payee, right.Payee))
+	})
+	return list
+}
+
+// admitsFundingPayments reports whether admitFundingPayment decides on transfers between members and on payments of
+// debts, in place of checkCompleted and checkPaymentsAllowed.
+func (l *Ledger) admitsFundingPayments() bool { return l.waitingLegs.isListed }
+
+func (l *Ledger) getFreeFundsByName(name string) int64 {
+	if number := l.accounts.FindNumber(name); number != compact.None {
+		return l.accounts.GetAccount(number).GetFreeFunds()
+	}
+	return 0
+}
+
+// admitFundingPayment returns nil unless admitsFundingPayments. Each rejection is retryable, because the order in which
+// lost writes are repeated must not use up their IDs. A payer that lacks the funds may afterwards receive them itself.
+func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.LedgerResult {
+	w, freeFunds := &l.waitingLegs, l.getFreeFundsByName(payer)
+	if !l.admitsFundingPayments() {
+		return nil
+	}
+	if l.getFreeFundsByName(payee) >= w.outgoing[payee]+w.cash[waitingPair{payer: payee}] {
+		return l.rejectUncompleted()
+	}
+	// An operator can resolve payments that wait for each other.
+	keptFunds := max(w.outgoing[payer]-w.incoming[payer], 0)
+	if l.actor.IsOperator() {
+		keptFunds = 0
+	}
+	if amount > freeFunds-keptFunds {
+		w.cash[waitingPair{payer: strings.Clone(payer)}] = amount
+		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+			"amount=%d exceeds the free funds=%d of payer=%q on ledger=%d, less %d for its lost legs; first repeat the lost payments to it",
+			amount, freeFunds, payer, l.config.ID, keptFunds)
+	}
+	delete(w.cash, waitingPair{payer: payer})
+	_, rejection := l.openAccount(payee)
+	return rejection
+}
+
+// admitFundingOfDebt is admitFundingPayment for a payment of target.
+func (l *Ledger) admitFundingOfDebt(target *debts.Obligation, amount int64) *pb.LedgerResult {
+	if rejection := l.checkDebtUnawaited(target); rejection != nil {
+		return rejection
+	}
+	return l.admitFundingPayment(l.accounts.GetName(target.GetDebtor()), l.accounts.GetName(target.GetCreditor()), amount)
+}
+
+// checkDebtUnawaited returns a rejection if a lost leg may have paid target. That is retryable.
+func (l *Ledger) checkDebtUnawaited(target *debts.Obligation) *pb.LedgerResult {
+	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
+		return nil
+	}
+	pair := waitingPair{l.accounts.GetName(target.GetDebtor()), l.accounts.GetName(target.GetCreditor())}
+	if _, isWaiting := l.waitingLegs.cash[pair]; l.waitingLegs.isListed && !isWaiting {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+		"ledger=%d has lost data, and keeps the debts of debtor=%q to creditor=%q until an operator has completed its lost legs",
+		l.config.ID, pair.payer, pair.payee)
+}
