@@ -8,38 +8,99 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func TestInFlightLimitFollowsRecentSettlements(t *testing.T) {
+const testBaseInFlight = 8
+
+// newBacklogFixture posts cycleCount pairs of mutual debts on ledger 1.
+func newBacklogFixture(t *testing.T, cycleCount int) *fixture {
 	config := newConfig()
-	config.MinInFlight, config.DrainTime = 8, time.Second
+	config.BaseInFlight, config.DrainTime = testBaseInFlight, time.Second
 	f := newFixture(t, config)
-	for range 200 {
+	f.postMutualDebts(1, cycleCount)
+	return f
+}
+
+func (f *fixture) postMutualDebts(ledgerID uint32, cycleCount int) {
+	for range cycleCount {
 		first, second := f.newID(), f.newID()
-		f.postObligation(1, first, second, 10)
-		f.postObligation(1, second, first, 10)
+		f.postObligation(ledgerID, first, second, 10)
+		f.postObligation(ledgerID, second, first, 10)
 	}
-	expectQueued := func(expected int) {
-		t.Helper()
-		// Each step starts only a part of the last eighth.
-		for range 4 {
-			f.runStep()
-		}
-		if len(f.queued) != expected {
-			t.Fatalf("%d cycles are in flight after %d have settled, expected %d",
-				len(f.queued), len(f.settled), expected)
-		}
+}
+
+func (f *fixture) expectQueuedCount(expected int) {
+	f.t.Helper()
+	// Each step starts only a part of the last eighth.
+	for range 4 {
+		f.runStep()
 	}
-	for _, expected := range []int{8, 16, 32} {
-		expectQueued(expected)
+	if len(f.queued) != expected {
+		f.t.Fatalf("%d cycles are in flight after %d have settled, expected %d", len(f.queued), len(f.settled), expected)
+	}
+}
+
+func TestInFlightLimitFollowsTheMeasuredRate(t *testing.T) {
+	const cycleCount, settledPerStep = 600, 2
+	f := newBacklogFixture(t, cycleCount)
+	f.expectQueuedCount(testBaseInFlight)
+	drainableCount, maxQueuedCount := settledPerStep*int(f.config.DrainTime.Milliseconds()/stepMS), 0
+	for range 100 {
+		if len(f.queued) < settledPerStep {
+			t.Fatalf("%d cycles are in flight, expected at least %d", len(f.queued), settledPerStep)
+		}
+		waiting := slices.Clone(f.queued[settledPerStep:])
+		f.queued = f.queued[:settledPerStep]
 		f.settleQueued()
+		f.queued = waiting
+		f.runStep()
+		maxQueuedCount = max(maxQueuedCount, len(f.queued))
+	}
+	if maxQueuedCount < drainableCount/2 || maxQueuedCount > testBaseInFlight+drainableCount {
+		t.Errorf("up to %d cycles were in flight, expected %d to %d", maxQueuedCount, drainableCount/2, testBaseInFlight+drainableCount)
 	}
 	f.finder.SetActive(false)
-	for range config.DrainTime.Milliseconds()/stepMS + 3 {
+	f.settleQueued()
+	for range f.config.DrainTime.Milliseconds() / stepMS {
 		f.runStep()
 	}
 	f.finder.SetActive(true)
-	expectQueued(8)
+	f.expectQueuedCount(testBaseInFlight)
 	f.runUntilIdle()
-	f.expectCleared(200 * 2 * 10)
+	f.expectCleared(cycleCount * 2 * 10)
+}
+
+func TestFastClusterTakesABurstWithinFourRoundTrips(t *testing.T) {
+	const cycleCount = 50 * testBaseInFlight
+	f := newBacklogFixture(t, cycleCount)
+	for range 4 {
+		f.runStep()
+		f.settleQueued()
+	}
+	if len(f.settled) != cycleCount {
+		t.Errorf("%d cycles have settled, expected %d", len(f.settled), cycleCount)
+	}
+}
+
+func TestOverloadSlowsResubmission(t *testing.T) {
+	f := newBacklogFixture(t, 100)
+	for _, expected := range []int{testBaseInFlight, testBaseInFlight / 2, testBaseInFlight / 4} {
+		f.expectQueuedCount(expected)
+		for _, submission := range f.queued {
+			f.refuseAttempt(f.startAttempt(submission, 0), 0, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
+		}
+		f.queued = nil
+		f.nowMS += time.Second.Milliseconds()
+	}
+	f.runUntilIdle()
+	f.expectCleared(100 * 2 * 10)
+}
+
+func TestCyclesThatAwaitAnUnreachableLedgerLeaveTheLimitToOthers(t *testing.T) {
+	f := newBacklogFixture(t, testBaseInFlight)
+	f.expectQueuedCount(testBaseInFlight)
+	f.finder.SetLedgerReachable(1, false)
+	f.postMutualDebts(2, 100)
+	f.nowMS += time.Second.Milliseconds()
+	f.expectQueuedCount(2 * testBaseInFlight)
 }
 
 func TestLongQueueDoesNotDelayMutualDebtsWhileCapacityIsFree(t *testing.T) {

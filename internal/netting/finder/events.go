@@ -190,7 +190,7 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 		if own != nil {
 			f.closeLeg(own, hop, &change)
 		} else if !f.isActive {
-			f.congestion.observedClaimCount++
+			f.congestion.observeForeignClaim()
 		}
 	}
 	if hop == 0 {
@@ -201,6 +201,7 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	}
 	if hop != 0 && own.openHops == 0 {
 		f.cycles.settledCount++
+		f.observeFinishedCycle(own)
 		f.finishCycle(e.number)
 	}
 }

@@ -41,9 +41,9 @@ type Config struct {
 	NettingWindow time.Duration
 	// MaxInFlight bounds the cycles that are submitted and not finished.
 	MaxInFlight int
-	// Unless DrainTime is 0, so does MinInFlight plus the number of cycles that settled within the last DrainTime.
-	MinInFlight int
-	DrainTime   time.Duration
+	// Unless DrainTime is 0, so does BaseInFlight plus the number of cycles that finish in DrainTime at the measured rate.
+	BaseInFlight int
+	DrainTime    time.Duration
 	// CycleTimeout is the time after which a submitted cycle can no longer
 	// reserve anything, so that the finder may forget it without an outcome.
 	CycleTimeout time.Duration

@@ -78,6 +78,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	}
 	refused.isRefused = true
 	f.cycles.refusedCount++
+	f.observeRefusedCycle(refused, refusal.Reason)
 	f.dustPass.forgetRoute(&refused.Route)
 	hold := refusalHold{number: refusal.Number, releaseAtMS: f.nowMS + refusalHoldMS}
 	blocking := graph.Account{Participant: compact.None}

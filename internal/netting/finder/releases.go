@@ -108,7 +108,7 @@ func (f *Finder) getReleaseStepCount() int {
 	for _, ledger := range f.config.Ledgers {
 		maxDelayMS = max(maxDelayMS, ledger.CommitDelay.Milliseconds())
 	}
-	inFlightLimit := minReleaseInFlightCount + f.congestion.countSettledSince(f.nowMS-2*maxDelayMS-releaseDelayMS)
+	inFlightLimit := minReleaseInFlightCount + f.congestion.meter.CountFinishedSince(f.nowMS-2*maxDelayMS-releaseDelayMS)
 	capacity := min(inFlightLimit-f.cycles.inFlightCount, f.getCapacity(shareBackground))
 	return max(min(linkableCount, min(capacity, f.getLimitedTaskCount(), stepUncheckedCount)-f.schedule.getLength()), 0)
 }

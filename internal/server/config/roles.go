@@ -6,6 +6,7 @@ import (
 	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/settlement/driver"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -63,10 +64,10 @@ func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 		SetOff:        s.SetOff,
 		NettingWindow: s.NettingWindow,
 		// The rest of the coordinators' limit stays free for cycles that operators submit.
-		MaxInFlight: max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
-		MinInFlight: shardConfig.GetMinInFlight(),
-		DrainTime:   shardConfig.GetDrainTime(),
-		LockTimeout: s.LockTimeout,
+		MaxInFlight:  max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
+		BaseInFlight: swap.BaseInFlight,
+		DrainTime:    shardConfig.GetDrainTime(),
+		LockTimeout:  s.LockTimeout,
 		// No lease outlasts the first timeout, on a clock that may be skewed against the coordinator's.
 		CycleTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
 	}

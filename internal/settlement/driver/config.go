@@ -3,6 +3,7 @@ package driver
 import (
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -80,18 +81,8 @@ func (c *Config) getRevealMarginMS() int64 {
 	return min(c.RevealMargin, c.FirstTimeout/2).Milliseconds()
 }
 
-// minCycleRate is a throughput, in cycles per second, that even a small and busy machine reaches.
-const minCycleRate = 3_000
-
 // GetDrainTime returns the time within which the cycles in flight should be able to finish.
-func (c *Config) GetDrainTime() time.Duration { return c.FirstTimeout / 4 }
-
-// GetMinInFlight returns a number of cycles that may be in flight whatever the measured throughput: those that
-// minCycleRate finishes between the drain time and the decision's deadline.
-func (c *Config) GetMinInFlight() int {
-	slackMS := (c.FirstTimeout - c.GetDrainTime()).Milliseconds() - c.getRevealMarginMS()
-	return max(int(slackMS*minCycleRate/1000), 1)
-}
+func (c *Config) GetDrainTime() time.Duration { return swap.GetDrainTime(c.FirstTimeout) }
 
 // EncodePolicyUpdate returns the request, from machine.RoleSelf, that makes a shard admit cycles by c. It is logged in
 // the entry that stores the settings: a Driver would propose it only after that entry, with old terms in between.

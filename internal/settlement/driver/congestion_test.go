@@ -6,16 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/driver"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestSlowLedgerLowersTheAdmissionLimit(t *testing.T) {
-	// The drain time is 1 s, and 1 s more remains until the decision's deadline.
+	// The drain time is 1 s, and no cycle has settled.
 	const expectedLimit = 3_000
 	cluster := sim.NewCluster(t, "first_timeout=4s")
 	release := cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger == 2 && message.IsNewWork })
@@ -54,24 +56,27 @@ func TestWatcherLagLimitsGuardedCyclesOnlyBeyondTheReleaseBound(t *testing.T) {
 	}
 }
 
-func TestBacklogWaitsInTheDriverAndKeepsItsOrder(t *testing.T) {
-	const cycleCount, expectedWindow = 9_000, 16_384
+// startBacklog returns the leader of a shard that has admitted cycleCount found cycles of two legs on ledger 1.
+func startBacklog(cycleCount int) *driver.Driver {
 	config := driver.Config{
 		Ledgers: make([]driver.LedgerConfig, 1), FirstTimeout: time.Minute, MaxInFlight: cycleCount,
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, RefundGuard: true,
 	}
-	var batch []byte
+	requests := []machine.Request{{Caller: machine.RoleSelf, Payload: config.EncodePolicyUpdate()}}
 	for index := range cycleCount {
 		submission := wire.Submission{ID: fmt.Sprint("finder/", index), Amount: 1, HopCount: 2}
 		submission.Legs[0], submission.Legs[1] = wire.Leg{Ledger: 1, Payer: "a"}, wire.Leg{Ledger: 1, Payer: "b"}
-		batch = wire.AppendSubmission(batch, &submission)
+		request := &pb.CoordinatorRequest{SubmissionBatch: wire.AppendSubmission(nil, &submission)}
+		requests = append(requests, machine.Request{Caller: machine.RoleFinder, Payload: pb.Encode(request)})
 	}
 	shard := coordinator.NewMachine(1)
-	shard.Apply(&machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: 1, Requests: []machine.Request{
-		{Caller: machine.RoleSelf, Payload: config.EncodePolicyUpdate()},
-		{Caller: machine.RoleFinder, Payload: pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch})},
-	}}, discardedHistory{})
-	leader := driver.New(config, shard.BeginChanges(nil), driver.Standby{}, 0)
+	shard.Apply(&machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: 1, Requests: requests}, discardedHistory{})
+	return driver.New(config, shard.BeginChanges(nil), driver.Standby{}, 0)
+}
+
+func TestBacklogWaitsInTheDriverAndKeepsItsOrder(t *testing.T) {
+	const expectedWindow = 2_048
+	leader := startBacklog(9_000)
 	takeReserves := func(nowMS int64) (calls []*driver.Call, submissionIDs []string) {
 		for _, call := range leader.Advance(nowMS).Calls {
 			if call.Kind != driver.CallNewWork {
@@ -94,5 +99,73 @@ func TestBacklogWaitsInTheDriverAndKeepsItsOrder(t *testing.T) {
 	}
 	if _, retriedIDs := takeReserves(200); !slices.Equal(retriedIDs, submissionIDs[:2048]) {
 		t.Errorf("the driver sent %d Reserves after a failed call, expected that call's 2048", len(retriedIDs))
+	}
+}
+
+// backlogResult describes a run of answerReserves.
+type backlogResult struct {
+	answeredCount int
+	// maxLatencyMS leaves out the calls of the first window.
+	maxLatencyMS    int64
+	congestionLimit uint64
+}
+
+// answerReserves plays a ledger that answers reservesPerSecond for durationMS, in order.
+func answerReserves(t *testing.T, leader *driver.Driver, reservesPerSecond int, durationMS int64) (result backlogResult) {
+	type queuedCall struct {
+		*driver.Call
+		response             []byte
+		commandCount         int
+		sentAtMS, answerAtMS int64
+	}
+	var queue []queuedCall
+	var busyUntilMS int64
+	for nowMS := int64(0); nowMS < durationMS; nowMS += 10 {
+		for ; len(queue) > 0 && queue[0].answerAtMS <= nowMS; queue = queue[1:] {
+			require.NoError(t, leader.HandleResponse(queue[0].Call, queue[0].response, nowMS))
+			if result.answeredCount += queue[0].commandCount; queue[0].sentAtMS > 0 {
+				result.maxLatencyMS = max(result.maxLatencyMS, nowMS-queue[0].sentAtMS)
+			}
+		}
+		output := leader.Advance(nowMS)
+		for _, call := range output.Calls {
+			if call.Kind != driver.CallNewWork {
+				continue
+			}
+			added := queuedCall{Call: call, response: wire.StartResults(nil, 1+nowMS), sentAtMS: nowMS}
+			var command wire.Command
+			for reader := wire.NewCommandReader(call.Payload); reader.ReadCommand(&command); added.commandCount++ {
+				added.response = wire.AppendLegStatus(wire.AppendResult(added.response, wire.Result{LegCount: 1}),
+					&wire.LegStatus{LegIndex: command.LegIndex, State: pb.LegLocked})
+			}
+			busyUntilMS = max(busyUntilMS, nowMS) + int64(1000*added.commandCount/reservesPerSecond)
+			added.answerAtMS = busyUntilMS
+			queue = append(queue, added)
+		}
+		for _, proposal := range output.Proposals {
+			var request pb.CoordinatorRequest
+			require.NoError(t, request.UnmarshalVT(proposal))
+			result.congestionLimit = max(result.congestionLimit, request.DriverUpdate.GetAdmission().GetCongestionLimit())
+		}
+	}
+	return result
+}
+
+func TestSlowLedgerGetsOnlyWhatItAnswersInTime(t *testing.T) {
+	const reservesPerSecond, seconds, expectedMaxLatencyMS = 1_000, 20, 1_500
+	result := answerReserves(t, startBacklog(20_000), reservesPerSecond, seconds*1000)
+	if result.maxLatencyMS > expectedMaxLatencyMS || result.answeredCount < reservesPerSecond*seconds*9/10 {
+		t.Errorf("result=%+v, expected a latency of at most %d ms at 90%% of %d Reserves/s", result, expectedMaxLatencyMS, reservesPerSecond)
+	}
+	if result.congestionLimit != swap.BaseInFlight {
+		t.Errorf("congestion_limit=%d, expected %d", result.congestionLimit, swap.BaseInFlight)
+	}
+}
+
+func TestFastLedgerGetsABacklogAtItsFullRate(t *testing.T) {
+	const cycleCount, reservesPerSecond = 50_000, 100_000
+	result := answerReserves(t, startBacklog(cycleCount), reservesPerSecond, 1_100)
+	if result.answeredCount != 2*cycleCount || result.congestionLimit != 0 {
+		t.Errorf("result=%+v, expected %d answers and no congestion limit", result, 2*cycleCount)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/capacity"
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -67,6 +68,8 @@ type Driver struct {
 	admission                   *pb.AdmissionConditions
 	settingsRetryMS, lastTickMS int64
 	nextRetainMS                int64
+	// meter counts the retired cycles of observeRetirement.
+	meter capacity.Meter
 
 	// submission is decoded from the record with submissionSequence.
 	submission         wire.Submission
@@ -136,6 +139,7 @@ func (d *Driver) handleRecord(record *coordinator.Record) {
 	tracked := d.slots.Get(record.Slot)
 	switch {
 	case record.Phase == coordinator.PhaseRetired:
+		d.observeRetirement(tracked)
 		d.removeCycle(tracked)
 		return
 	case tracked.sequence == 0:

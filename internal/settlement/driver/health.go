@@ -164,7 +164,9 @@ func (d *Driver) handleStatus(target *link, response []byte) error {
 // measureAdmission returns the conditions to log. Each value stays as it was
 // last proposed until the measurement leaves its tolerance.
 func (d *Driver) measureAdmission() *pb.AdmissionConditions {
-	admission := &pb.AdmissionConditions{Ledgers: make([]*pb.LedgerCondition, len(d.configuredLinks))}
+	admission := &pb.AdmissionConditions{
+		Ledgers: make([]*pb.LedgerCondition, len(d.configuredLinks)), CongestionLimit: d.measureCongestionLimit(),
+	}
 	for index, target := range d.configuredLinks {
 		previous := coordinator.GetCondition(d.admission, target.ledger)
 		condition := &pb.LedgerCondition{
@@ -187,9 +189,6 @@ func (d *Driver) measureAdmission() *pb.AdmissionConditions {
 			}
 		}
 		admission.Ledgers[index] = condition
-		if target.isCongested(d.nowMS, d.config.GetDrainTime().Milliseconds()) {
-			admission.CongestionLimit = uint64(d.config.GetMinInFlight())
-		}
 	}
 	return admission
 }

@@ -35,9 +35,11 @@ type Call struct {
 	Payload []byte
 
 	// tasks is empty for a status query and for a RetainCommand, whose response is ignored.
-	tasks      []task
-	deadlineMS int64
-	isFinished bool
+	tasks    []task
+	sentAtMS int64
+	// earlierAnsweredCount is commandWindow.answeredCount at sentAtMS.
+	earlierAnsweredCount int
+	isFinished           bool
 	// readsProgress marks a query of a takeover, which has no tasks either.
 	readsProgress bool
 	// earlierUseTasks replaces tasks in a call of appendEarlierUseCalls.
@@ -59,6 +61,9 @@ type link struct {
 	version uint8
 	// digests holds those of attachDigest that have yet to be sent.
 	digests pb.RecordDigestsCommand
+	// backlogDeadline runs while Reserves wait in the Driver. updateBacklog sets it and hasLongBacklog.
+	backlogDeadline deadline
+	hasLongBacklog  bool
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -75,7 +80,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		queue.closeCall()
 		calls = target.appendDigestCalls(calls)
 		for _, call := range queue.closedCalls {
-			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
+			call.Ledger, call.sentAtMS, call.earlierAnsweredCount = target.ledger, d.nowMS, queue.window.answeredCount
 		}
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
@@ -91,26 +96,15 @@ func (l *link) finishCall(call *Call) {
 // retryCall queues the tasks of a call that may or may not have taken effect.
 func (l *link) retryCall(call *Call, nowMS int64) {
 	l.finishCall(call)
+	l.observeFailure(call)
 	queue := &l.queues[call.Kind]
 	queue.retried = append(queue.retried, call.tasks...)
 	queue.pause = deadline{timeMS: nowMS + retryDelayMS, isStarted: true}
 }
 
-// isCongested reports whether a reachable ledger has left a command unanswered for drainTimeMS
-// beyond its commit delay, or for most of the time after which the command is sent again.
-func (l *link) isCongested(nowMS, drainTimeMS int64) bool {
-	for _, call := range l.calls {
-		if !call.isFinished && call.Kind != CallQuery {
-			lateMS := nowMS - (call.deadlineMS - CallTimeoutMS)
-			return !l.health.isUnavailable && lateMS >= min(drainTimeMS, CallTimeoutMS*3/4)
-		}
-	}
-	return false
-}
-
 func (l *link) expireCalls(nowMS int64) {
 	l.calls = slices.DeleteFunc(l.calls, func(call *Call) bool {
-		if !call.isFinished && nowMS >= call.deadlineMS {
+		if !call.isFinished && nowMS >= call.sentAtMS+CallTimeoutMS+l.commitDelayMS {
 			l.retryCall(call, nowMS)
 		}
 		return call.isFinished
@@ -148,6 +142,7 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 		return fmt.Errorf("response of ledger=%d: %w", call.Ledger, err)
 	}
 	source.finishCall(call)
+	source.observeAnswer(call, nowMS)
 	return nil
 }
 

@@ -17,7 +17,7 @@ const (
 	// maxUnansweredCommands bounds the commands that finish work in progress on their way to one ledger.
 	// At a commit delay of 250 ms it allows 260,000 commands/s.
 	maxUnansweredCommands = 65_536
-	// A ledger may have baseUnansweredReserves, and reservesPerMS more for each millisecond of its commit delay.
+	// A ledger may have up to baseUnansweredReserves, and reservesPerMS more for each millisecond of its commit delay.
 	// The rest of a backlog waits in the Driver. On the ledger, it would delay the claims of older cycles, and
 	// make the ledger refuse postings. See journal/decisions/shard-takeover.md.
 	baseUnansweredReserves = 16_384
@@ -37,6 +37,7 @@ type taskQueue struct {
 	closedCalls []*Call
 	// unansweredCount includes the tasks of the open and closed calls.
 	unansweredCount int
+	window          commandWindow
 	pause           deadline
 }
 
@@ -49,7 +50,7 @@ func (l *link) maySend(kind CallKind, nowMS int64) bool {
 	case CallQuery:
 		limit = maxUnansweredQueries
 	}
-	return !l.health.isUnavailable && queue.unansweredCount < limit && queue.pause.hasPassed(nowMS, 0)
+	return !l.health.isUnavailable && queue.unansweredCount < min(limit, l.getWindowSize(kind)) && queue.pause.hasPassed(nowMS, 0)
 }
 
 func (d *Driver) addTask(target *link, added task) {

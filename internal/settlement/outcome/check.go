@@ -20,6 +20,7 @@ const (
 // CheckWaiters resolves the waiters that the shard's stream does not answer. Each group
 // is probed once, so that many chunks wait for an unreachable group only once.
 func (t *Tracker) CheckWaiters(ctx context.Context) {
+	t.advanceQueue()
 	due, hasRefusals := t.listDueWaiters()
 	if len(due) == 0 && !hasRefusals {
 		return

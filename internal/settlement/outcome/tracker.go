@@ -42,7 +42,8 @@ type TrackerConfig struct {
 	GetSettings func() Settings
 	// GetTracker returns the gateway's Tracker of another shard.
 	GetTracker func(shard int) *Tracker
-	// OnRegistered takes the number of new waiters, or -1 for one that moves to another shard. OnAnswered takes the
+	// OnRegistered takes the number of new waiters, which is negative for those that move to another shard or leave the queue unsent.
+	// OnAnswered takes the
 	// time for which one has waited.
 	OnRegistered func(waiterCount int)
 	OnAnswered   func(duration time.Duration)
@@ -60,6 +61,7 @@ type Tracker struct {
 	mutex   sync.Mutex
 	waiters waiterTable
 	blocked blockedWaiters
+	queue   submissionQueue
 	// nextScanAt is a time before which no waiter is due, unless the shard is silent.
 	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
@@ -84,6 +86,7 @@ type Tracker struct {
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
+		queue:            submissionQueue{createdAt: r.environment.GetTime()},
 		unloggedRefusals: map[string]*pb.DerivedRefusal{}, refusalPages: make([]refusalPage, len(r.ledgers)),
 	}
 }
@@ -103,13 +106,16 @@ func (t *Tracker) trackWaiters(waiters []*waiter) {
 	if !isHeldBack {
 		t.submitToShard(admitted, true)
 	}
-	if len(rejected) == 0 {
-		return
+	if len(rejected) > 0 {
+		rejectWaiters(rejected, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"shard=%d has its maximum of %d unanswered submissions, or of %d bytes of them, on this gateway",
+			t.config.Shard, t.getWaiterLimit(), maxWaiterBytes))
 	}
-	overload := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-		"shard=%d has its maximum of %d unanswered submissions, or of %d bytes of them, on this gateway",
-		t.config.Shard, t.getWaiterLimit(), maxWaiterBytes)
-	for _, pending := range rejected {
+}
+
+// rejectWaiters answers waiters that are not registered.
+func rejectWaiters(waiters []*waiter, overload *pb.Error) {
+	for _, pending := range waiters {
 		err := overload
 		if pending.isChecked {
 			// The tracker that has forwarded it may have written its markers.
@@ -123,44 +129,60 @@ func (t *Tracker) getWaiterLimit() int {
 	return max(t.config.GetSettings().MaxInFlightCycles*waiterLimitPercent/100, 1)
 }
 
-// registerWaiters registers as many waiters as the limits allow, and overwrites the slice.
+// registerWaiters registers or queues as many waiters as the limits allow, and overwrites the slice. admitted has the
+// registered ones.
 func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) (admitted, rejected []*waiter) {
-	now, limit := t.environment.GetTime(), t.getWaiterLimit()
+	now, limit, waiterCount := t.environment.GetTime(), t.getWaiterLimit(), len(waiters)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	admitted = waiters[:0]
+	admitted, freeCount := waiters[:0], t.countFreeCapacityLocked(now)
 	for index, pending := range waiters {
-		if t.waiters.count >= limit+min(t.blocked.count, limit) ||
-			t.waiters.byteCount+len(pending.submission) > maxWaiterBytes {
+		count := t.waiters.count + t.queue.waiters.GetLength()
+		if count >= limit+min(t.blocked.count, limit) ||
+			t.waiters.byteCount+t.queue.byteCount+len(pending.submission) > maxWaiterBytes {
 			rejected = append(rejected, waiters[index:]...)
 			break
 		}
-		if t.waiters.count >= limit && t.blocked.hasAwaitedLedger(pending) {
+		switch pending.startedAt = now; {
+		case count >= limit && t.blocked.hasAwaitedLedger(pending):
 			rejected = append(rejected, pending)
-			continue
+		case t.queue.waiters.GetLength() > 0 || !isHeldBack && len(admitted) >= freeCount:
+			t.queue.pushWaiter(pending)
+		default:
+			admitted = append(admitted, pending)
+			t.addWaiterLocked(pending, isHeldBack, now)
 		}
-		admitted = append(admitted, pending)
-		pending.startedAt, pending.isUnsent = now, isHeldBack
-		if isHeldBack {
-			t.requestCheckLocked(pending)
-		}
-		t.waiters.addWaiter(pending)
 	}
-	t.config.OnRegistered(len(admitted))
+	t.config.OnRegistered(waiterCount - len(rejected))
 	return admitted, rejected
+}
+
+func (t *Tracker) addWaiterLocked(pending *waiter, isHeldBack bool, now time.Time) {
+	pending.queueTime, pending.isUnsent = now.Sub(pending.startedAt), isHeldBack
+	if isHeldBack {
+		t.requestCheckLocked(pending)
+	}
+	t.waiters.addWaiter(pending)
 }
 
 // resubmitToShard takes waiters of any clients.
 func (t *Tracker) resubmitToShard(waiters []*waiter) {
-	byToken := map[string][]*waiter{}
 	t.mutex.Lock()
 	for _, pending := range waiters {
-		byToken[pending.actor.GetTokenId()] = append(byToken[pending.actor.GetTokenId()], pending)
 		pending.isUnsent = false
 	}
 	t.mutex.Unlock()
+	t.submitByActor(waiters, false)
+}
+
+// submitByActor is submitToShard for waiters of any clients.
+func (t *Tracker) submitByActor(waiters []*waiter, isFirstAttempt bool) {
+	byToken := map[string][]*waiter{}
+	for _, pending := range waiters {
+		byToken[pending.actor.GetTokenId()] = append(byToken[pending.actor.GetTokenId()], pending)
+	}
 	for _, tokenID := range slices.Sorted(maps.Keys(byToken)) {
-		t.submitToShard(byToken[tokenID], false)
+		t.submitToShard(byToken[tokenID], isFirstAttempt)
 	}
 }
 
@@ -237,6 +259,7 @@ func (t *Tracker) RestartStream() {
 
 // HandleRecord takes a record of the shard's event stream, or an empty one as a heartbeat.
 func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
+	defer t.advanceQueue()
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -264,6 +287,9 @@ func (t *Tracker) deliverOutcomeLocked(outcome *wire.Outcome, idHash uint64, now
 		case pending.idHash != idHash || pending.id != outcome.ID:
 		// A shard of release 0.4.0 withdraws an accepted cycle for a gateway's refusal of other content.
 		case pending.binding == bindingAccepted && outcome.Reason != swap.ReasonAbandoned:
+			if outcome.Reason != pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
+				t.queue.meter.AddFinished((now.Sub(pending.startedAt) - pending.queueTime).Milliseconds())
+			}
 			t.deliverResultLocked(pending, t.renderer.renderResult(outcome), now)
 		case outcome.ComputeRequestDigest() == pending.computeDigest():
 			t.answerLocked(pending, t.renderer.BuildCycle(outcome), nil, now)
@@ -292,6 +318,9 @@ func (t *Tracker) requestCheckLocked(pending *waiter) {
 
 // answerLocked delivers a waiter's first answer and removes the waiter.
 func (t *Tracker) answerLocked(pending *waiter, cycle *pb.Cycle, err *pb.Error, now time.Time) {
+	if !pending.isAnswered && err == nil && cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
+		t.queue.meter.AddUntimed()
+	}
 	t.deliverResultLocked(pending, &pb.SubmitResult{Error: err, Cycle: cycle}, now)
 }
 

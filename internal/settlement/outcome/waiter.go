@@ -40,6 +40,8 @@ type waiter struct {
 	// The tracker's mutex guards the other fields.
 
 	startedAt time.Time
+	// queueTime is the time from startedAt that the waiter has spent in the submissionQueue.
+	queueTime time.Duration
 	// awaitedLedgers are those without which the last check found no outcome.
 	awaitedLedgers wire.LedgerSet
 	// conflict is the shard's ID_CONFLICT, which names the differing field, or nil.

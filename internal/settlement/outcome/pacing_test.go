@@ -1,0 +1,77 @@
+package outcome_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const backlogCount = swap.BaseInFlight + 1_000
+
+// startBacklog submits backlogCount funded cycles at once, and requires that the shard gets only the first ones.
+func startBacklog(t *testing.T, cluster *sim.Cluster) (*gateway, *answers) {
+	submissions := make([]*pb.CycleSubmission, backlogCount)
+	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 2}}
+	cluster.Deposit(backlogCount, hops...)
+	template := cluster.PostCycle("debt", backlogCount, hops...)
+	for _, leg := range template.Legs {
+		leg.Allocations[0].Amount = 1
+	}
+	for index := range submissions {
+		submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 1, Legs: template.Legs}
+	}
+	g := newGateway(t, cluster)
+	received := g.startSubmissions(submissions...)
+	if count := cluster.Shard.GetStatus().SubmittedCount; count != swap.BaseInFlight {
+		t.Fatalf("the shard has submitted_count=%d, expected %d", count, swap.BaseInFlight)
+	}
+	return g, received
+}
+
+func TestQueuedSubmissionsSettleAsCapacityAllows(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	// A record makes the tracker submit, which the shard cannot execute while it applies an entry.
+	var record []byte
+	cluster.Shard.OnOutcome = func(cycle *pb.Cycle) { record = wire.AppendOutcome(record, new(wire.ConvertCycle(cycle))) }
+	g, received := startBacklog(t, cluster)
+	for range 20 {
+		cluster.RunFor(100 * time.Millisecond)
+		outcomes := record
+		record = nil
+		require.NoError(t, g.tracker.HandleRecord(cluster.GetNowMS(), outcomes))
+	}
+	if len(received.results) != backlogCount {
+		t.Fatalf("result_count=%d, expected %d", len(received.results), backlogCount)
+	}
+	for _, result := range received.results {
+		if result.Cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED || result.Duplicate {
+			t.Fatalf("result={%v}, expected a new SETTLED cycle", result)
+		}
+	}
+}
+
+func TestQueuedSubmissionsWithoutCapacityLeaveTheirIDsUnused(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger == 2 && message.IsNewWork })
+	g, received := startBacklog(t, cluster)
+	for range 14 {
+		// The heartbeat shows that the shard is reachable.
+		require.NoError(t, g.tracker.HandleRecord(cluster.GetNowMS(), nil))
+		g.runFor(500 * time.Millisecond)
+	}
+	if len(received.results) != backlogCount-swap.BaseInFlight {
+		t.Fatalf("result_count=%d, expected %d", len(received.results), backlogCount-swap.BaseInFlight)
+	}
+	for _, result := range received.results {
+		cycle := cluster.Shard.GetCycle(fmt.Sprint(result.Index))
+		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED || cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
+			t.Fatalf("result={%v} has cycle={%v}, expected OVERLOADED and no cycle", result, cycle)
+		}
+	}
+}
