@@ -474,6 +474,23 @@ func TestOnlyAGroupsReplicasReadItsArchivedLog(t *testing.T) {
 	}
 }
 
+func TestStaleArchiveIsNoticedWhileTheGroupsTimeStandsStill(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: -25_000})
+	// The replicas learn each other's clocks in this time.
+	time.Sleep(3 * time.Second)
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startArchive := started.StopProcess(firstArchiveID, false)
+	requireNextBalance(t, api, "lost", 200)
+	startLedger := destroyNodes(t, started, firstLedgerIDs)
+	startArchive()
+	startLedger()
+	clustertest.WaitUntil(t, func() error { return checkLossBeyondArchive(t.Context(), started.Access) })
+}
+
 func TestStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")

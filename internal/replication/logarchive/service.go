@@ -165,7 +165,7 @@ func (s *Service) receiveRequests(
 		}
 		next := &pendingResponse{response: response}
 		if response.IsAppended {
-			next.committed = core.CommitBound{Term: request.Committed.GetTerm(), TimeMS: request.CommittedTimeMs}
+			next.committed = core.CommitBound{Term: request.Committed.GetTerm(), Index: request.Committed.GetIndex(), TimeMS: request.CommittedTimeMs}
 		}
 		pending.Store(next)
 		wait.NotifyWaiter(signal)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -134,9 +135,16 @@ func TestCorruptLastReplicaIsQuarantinedOnlyIfTheArchiveHasItsLog(t *testing.T) 
 		g.killMember(followers[0])
 		g.killMember(followers[1])
 		last := leader.node
+		// A leader may step down before it has sent its last entry.
 		waitUntil(t, "a log that no longer grows and is archived", func() bool {
-			status := last.GetStatus()
-			return status.Role != pb.MemberRole_MEMBER_ROLE_LEADER && status.LastIndex == archive.store.GetGroup(testGroupName).Tail.Index
+			status, tailIndex := last.GetStatus(), archive.store.GetGroup(testGroupName).Tail.Index
+			if status.Role == pb.MemberRole_MEMBER_ROLE_LEADER {
+				return false
+			}
+			if entries, err := last.store.Log.Entries(tailIndex, status.LastIndex+1, math.MaxInt); err == nil {
+				requireNoError(t, archive.store.Append(testGroupName, entries, archivestore.Position{}))
+			}
+			return status.LastIndex == tailIndex
 		})
 		if !isArchived {
 			requireNoError(t, archive.store.StartChain(testGroupName, archivestore.Position{}))

@@ -27,7 +27,7 @@ type witnessingStream struct {
 func (s witnessingStream) Recv() (*pb.GroupChunk, error) {
 	chunk, err := s.GroupService_QueryClient.Recv()
 	if chunk.GetAppliedTerm() != 0 && s.onCommitted != nil {
-		s.onCommitted(core.CommitBound{TimeMS: chunk.AppliedTimeMs, Term: chunk.AppliedTerm})
+		s.onCommitted(core.CommitBound{TimeMS: chunk.AppliedTimeMs, Term: chunk.AppliedTerm, Index: chunk.AppliedIndex})
 	}
 	return chunk, err
 }

@@ -141,7 +141,7 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 			c.config.OnTermID(batch.GetIdentifiedTerm(), batch.GetTermId())
 		}
 		if c.config.OnCommitted != nil {
-			c.config.OnCommitted(core.CommitBound{TimeMS: batch.GetAppliedTimeMs(), Term: batch.GetAppliedTerm()})
+			c.config.OnCommitted(core.CommitBound{TimeMS: batch.GetAppliedTimeMs(), Term: batch.GetAppliedTerm(), Index: batch.GetAppliedIndex()})
 		}
 		for _, reply := range batch.GetReplies() {
 			if reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_NOT_LEADER {

@@ -20,7 +20,8 @@ func (n *Node) queryWitnesses() {
 	report, silent := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.
-		report.CommittedTimeMs, report.CommittedTerm, report.SavedCommit, report.Terms, silent = 0, 0, nil, nil, nil
+		report.CommittedTimeMs, report.CommittedTerm, report.CommittedIndex = 0, 0, 0
+		report.SavedCommit, report.Terms, silent = nil, nil, nil
 	}
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
@@ -28,7 +29,7 @@ func (n *Node) queryWitnesses() {
 	stored := core.GetCommitBound(marker)
 	merged, saved := stored.Merge(core.GetCommitBound(report)), core.SelectLaterCommit(marker.SavedCommit, report.SavedCommit)
 	if merged != stored || saved != marker.SavedCommit {
-		marker.CommittedTimeMs, marker.CommittedTerm, marker.SavedCommit = merged.TimeMS, merged.Term, saved
+		marker.CommittedTimeMs, marker.CommittedTerm, marker.CommittedIndex, marker.SavedCommit = merged.TimeMS, merged.Term, merged.Index, saved
 		n.replaceMarker(marker)
 	}
 	n.driveCore(func(now core.Instant) {
@@ -49,7 +50,7 @@ func (n *Node) discardSupersededBounds() {
 	}
 	record := n.records.stored
 	record.Committed = n.records.initialCommit
-	if err := n.records.writeRecord(record); err != nil {
+	if err := n.records.writeReplicaRecord(record); err != nil {
 		n.config.Logger.Warn("cannot remove a quarantined commit from the voting record", "path", n.config.RecordPath, "error", err)
 	}
 }

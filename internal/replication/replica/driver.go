@@ -176,7 +176,7 @@ func (n *Node) runTask(task core.Task) (position core.Position) {
 		startedAt := time.Now()
 		complete, err = n.applier.Run(task)
 		position = n.applier.GetPosition()
-		// A reply reads the time first, and so never has it with an earlier term.
+		// getAppliedBound depends on this order.
 		n.appliedTerm.Store(position.Term)
 		n.appliedIndex.Store(position.Index)
 		n.appliedTimeMS.Store(position.TimeMS)
@@ -193,6 +193,11 @@ func (n *Node) runTask(task core.Task) (position core.Position) {
 	})
 	complete()
 	return position
+}
+
+// getAppliedBound reads the term last, and so never returns a time or an index with an earlier term.
+func (n *Node) getAppliedBound() core.CommitBound {
+	return core.CommitBound{TimeMS: n.appliedTimeMS.Load(), Index: n.appliedIndex.Load(), Term: n.appliedTerm.Load()}
 }
 
 func (n *Node) runSnapshots() {

@@ -48,10 +48,9 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		owner := fmt.Sprintf("%d/%s", caller.Role, fairshare.GetCaller(ctx))
 		sendPart := func(part []byte) error {
 			stopHeartbeats()
-			timeMS := n.appliedTimeMS.Load()
-			term := n.appliedTerm.Load()
+			applied := n.getAppliedBound()
 			_, err := chunks.Writer(func(data []byte) error {
-				return stream.Send(&pb.GroupChunk{Data: data, AppliedTimeMs: timeMS, AppliedTerm: term})
+				return stream.Send(&pb.GroupChunk{Data: data, AppliedTimeMs: applied.TimeMS, AppliedTerm: applied.Term, AppliedIndex: applied.Index})
 			}).Write(part)
 			return err
 		}

@@ -112,9 +112,9 @@ func (s *submitSession) sendReplies(ctx context.Context) error {
 			for bytes := 0; count < len(replies) && bytes < targetMessageBytes; count++ {
 				bytes += replies[count].SizeVT()
 			}
+			applied := s.node.getAppliedBound()
 			batch := &pb.GroupReplyBatch{
-				Replies: replies[:count], AppliedTimeMs: s.node.appliedTimeMS.Load(),
-				AppliedTerm: s.node.appliedTerm.Load(),
+				Replies: replies[:count], AppliedTimeMs: applied.TimeMS, AppliedTerm: applied.Term, AppliedIndex: applied.Index,
 			}
 			if start := s.node.termStart.Load(); start != nil {
 				batch.IdentifiedTerm, batch.TermId = start.Term, start.ID

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,8 +23,26 @@ const (
 	abandonedRecordAge = time.Hour
 )
 
-// recordFile holds a core.VotingRecord, the absolute path of the member's data directory, optionally a zero byte and
-// a payload, and a CRC-32 of all these. A replica's payload is its core.Config.ServedTermStart, and then its recordedClock.
+// recordHeader is the start of a recordFile: a core.VotingRecord without the index of its commit, as release 0.5.0 reads it.
+type recordHeader struct {
+	ID, Term, LogTerm, LogIndex uint64
+	CommittedTimeMS             int64
+	CommittedTerm               uint64
+	PeerRecordIDs               [len(core.VotingRecord{}.PeerRecordIDs)]uint64
+	Generations                 core.Generations
+}
+
+// recordPayload follows the header of a replica. A part that an earlier release has not written stays the zero value.
+type recordPayload struct {
+	// Served is the core.Config.ServedTermStart.
+	Served core.TermStart
+	Clock  recordedClock
+	// CommittedIndex counts only if CommittedTerm is the header's, because release 0.5.0 keeps a payload that it does not update.
+	CommittedTerm, CommittedIndex uint64
+}
+
+// recordFile holds a recordHeader, the absolute path of the member's data directory, optionally a zero byte and
+// a payload, and a CRC-32 of all these.
 type recordFile struct {
 	file      *os.File
 	directory string
@@ -54,12 +73,18 @@ func readRecordWithPayload(path string) (record core.VotingRecord, directory str
 		return record, "", nil
 	}
 	data, _ := os.ReadFile(path)
-	recordBytes, end := binary.Size(record), len(data)-crc32.Size
+	var header recordHeader
+	recordBytes, end := binary.Size(header), len(data)-crc32.Size
 	if end < recordBytes || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return record, "", nil
 	}
 	// The size has been checked.
-	_, _ = binary.Decode(data, binary.LittleEndian, &record)
+	_, _ = binary.Decode(data, binary.LittleEndian, &header)
+	record = core.VotingRecord{
+		ID: header.ID, Term: header.Term, LogTerm: header.LogTerm, LogIndex: header.LogIndex,
+		Committed:     core.CommitBound{TimeMS: header.CommittedTimeMS, Term: header.CommittedTerm},
+		PeerRecordIDs: header.PeerRecordIDs, Generations: header.Generations,
+	}
 	directoryBytes, payload, _ := bytes.Cut(data[recordBytes:end], []byte{0})
 	return record, string(directoryBytes), payload
 }
@@ -76,10 +101,13 @@ func (c *Config) openRecordFile() *recordFile {
 			"path", c.RecordPath, "error", err)
 		return nil
 	}
-	records.initialCommit = records.stored.Committed
-	// A part that the payload lacks stays the zero value.
-	servedBytes, _ := binary.Decode(records.payload, binary.LittleEndian, &records.served)
-	_, _ = binary.Decode(records.payload[servedBytes:], binary.LittleEndian, &records.clock)
+	var payload recordPayload
+	// The padding makes the size sufficient.
+	_, _ = binary.Decode(slices.Concat(records.payload, make([]byte, binary.Size(payload))), binary.LittleEndian, &payload)
+	if payload.CommittedTerm == records.stored.Committed.Term {
+		records.stored.Committed.Index = payload.CommittedIndex
+	}
+	records.initialCommit, records.served, records.clock = records.stored.Committed, payload.Served, payload.Clock
 	return records
 }
 
@@ -113,7 +141,11 @@ func createRecordFile(path, dataDirectory string, payload []byte, discardsRecord
 func (f *recordFile) writeRecord(record core.VotingRecord) error {
 	previousBytes := len(f.buffer)
 	// Append has no failing path for a value of a fixed size.
-	data, _ := binary.Append(f.buffer[:0], binary.LittleEndian, &record)
+	data, _ := binary.Append(f.buffer[:0], binary.LittleEndian, &recordHeader{
+		ID: record.ID, Term: record.Term, LogTerm: record.LogTerm, LogIndex: record.LogIndex,
+		CommittedTimeMS: record.Committed.TimeMS, CommittedTerm: record.Committed.Term,
+		PeerRecordIDs: record.PeerRecordIDs, Generations: record.Generations,
+	})
 	data = append(data, f.directory...)
 	if f.payload != nil {
 		data = append(append(data, 0), f.payload...)
@@ -123,6 +155,14 @@ func (f *recordFile) writeRecord(record core.VotingRecord) error {
 		return err
 	}
 	return f.file.Truncate(int64(len(f.buffer)))
+}
+
+// writeReplicaRecord is writeRecord with a recordPayload.
+func (f *recordFile) writeReplicaRecord(record core.VotingRecord) error {
+	f.payload, _ = binary.Append(f.payload[:0], binary.LittleEndian, &recordPayload{
+		Served: f.served, Clock: f.clock, CommittedTerm: record.Committed.Term, CommittedIndex: record.Committed.Index,
+	})
+	return f.writeRecord(record)
 }
 
 func (f *recordFile) closeFile() error {
@@ -146,12 +186,8 @@ func (n *Node) storeVotingRecord() error {
 	if isNewClock {
 		n.records.clock = clock
 	}
-	if isNewTerm || isNewClock {
-		n.records.payload, _ = binary.Append(nil, binary.LittleEndian, &n.records.served)
-		n.records.payload, _ = binary.Append(n.records.payload, binary.LittleEndian, &n.records.clock)
-	}
 	if record.Generations = n.generations; record != n.records.stored || isNewTerm || isNewClock {
-		if err := n.records.writeRecord(record); err != nil {
+		if err := n.records.writeReplicaRecord(record); err != nil {
 			return fmt.Errorf("write the voting record: %w", err)
 		}
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -43,6 +45,24 @@ func TestRecordIsKeptOnlyIfItIsIntactAndOfThisGroup(t *testing.T) {
 			t.Errorf("%s: record = %+v, expected %+v", name, records.stored, testCase.expected)
 		}
 		requireNoError(t, records.closeFile())
+	}
+}
+
+func TestRecordKeepsTheIndexOfItsCommitOnlyForItsTerm(t *testing.T) {
+	config := storeTestRecord(t, filepath.Join(t.TempDir(), RecordPrefix+"1"), core.VotingRecord{})
+	records := config.openRecordFile()
+	committed := core.CommitBound{TimeMS: 5, Term: 2, Index: 9}
+	requireNoError(t, errors.Join(records.writeReplicaRecord(core.VotingRecord{Committed: committed}), records.closeFile()))
+	for _, expected := range []core.CommitBound{committed, {TimeMS: 6, Term: 3}} {
+		records = config.openRecordFile()
+		if records.stored.Committed != expected {
+			t.Errorf("committed=%+v, expected %+v", records.stored.Committed, expected)
+		}
+		// Release 0.5.0 leaves the payload as it is.
+		requireNoError(t, errors.Join(records.writeRecord(core.VotingRecord{Committed: core.CommitBound{TimeMS: 6, Term: 3}}), records.closeFile()))
+	}
+	if size := binary.Size(recordHeader{}); size != 144 {
+		t.Errorf("the header has size=%d, expected the 144 bytes of release 0.5.0", size)
 	}
 }
 

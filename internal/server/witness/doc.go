@@ -1,7 +1,7 @@
 // Package witness lets a group whose majority has restarted check its log and its clock against the other nodes. Every
 // node runs a Server, and each replica has a Client. See docs/internals/replication.md.
 //
-// Every node is a witness: it remembers the time, the term and the last term IDs of the replies that each group has
+// Every node is a witness: it remembers the time, term, index and last term IDs of the replies that each group has
 // sent it. It keeps them in /dev/shm, and saves them each second in the file witness. A ledger's watermarks are also
 // evidence about the other ledgers.
 //

@@ -87,7 +87,7 @@ func (f *commitFile) observeCommit(group string, committed core.CommitBound) {
 	if committed.Term == 0 {
 		return
 	}
-	observed := &pb.SavedCommit{Term: committed.Term, TimeMs: committed.TimeMS}
+	observed := &pb.SavedCommit{Term: committed.Term, TimeMs: committed.TimeMS, Index: committed.Index}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.latest.Commits[group] = core.SelectLaterCommit(f.latest.Commits[group], observed)
@@ -96,18 +96,21 @@ func (f *commitFile) observeCommit(group string, committed core.CommitBound) {
 	}
 }
 
-// extendTerm raises the LastTimeMs of the most recent use of committed.Term. The caller holds f.mutex.
+// extendTerm raises the last time and index of the most recent use of committed.Term. The caller holds f.mutex.
 func (f *commitFile) extendTerm(group string, committed core.CommitBound) (isExtended bool) {
 	terms := f.latest.Terms[group].GetTerms()
 	for index, known := range slices.Backward(terms) {
 		if known.Term != committed.Term {
 			continue
 		}
-		if committed.TimeMS <= known.LastTimeMs {
+		if committed.TimeMS <= known.LastTimeMs && committed.Index <= known.LastIndex {
 			return false
 		}
 		terms = slices.Clone(terms)
-		terms[index] = &pb.WitnessedTerm{Term: known.Term, TermId: known.TermId, LastTimeMs: committed.TimeMS}
+		terms[index] = &pb.WitnessedTerm{
+			Term: known.Term, TermId: known.TermId,
+			LastTimeMs: max(committed.TimeMS, known.LastTimeMs), LastIndex: max(committed.Index, known.LastIndex),
+		}
 		f.latest.Terms[group] = &pb.WitnessedTerms{Terms: terms}
 		return true
 	}

@@ -29,7 +29,7 @@ func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool
 		// The terms of a group that has continued without a commit do not order its log and the copy.
 		return &pb.ArchivePosition{}, true
 	}
-	lacksCommit := !required.isReachedBy(c.last.term, c.getLoggedTimeMS())
+	lacksCommit := !required.isReachedBy(c.last, c.getLoggedTimeMS())
 	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.HasLog() || lacksCommit
 }
 
@@ -99,7 +99,7 @@ func (c *Core) hasProvenCopy() bool { return c.hasUnchangedCopy() && c.hasCurren
 func (c *Core) dependsOnProvenCopy() (hasCopy bool) {
 	required := c.getRequiredCommit()
 	for _, log := range c.listSurveyedLogs() {
-		if log != nil && required.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
+		if log != nil && required.isReachedBy(getAnsweredLog(log), log.GetLoggedTimeMs()) {
 			if hasCopy = log.HasProvenCopy; !hasCopy {
 				return false
 			}
@@ -132,9 +132,9 @@ func (c *Core) describeUnprovenCopies() string {
 
 // hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit.
 func (c *Core) hasCurrentArchiveCopy() bool {
-	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS()}
+	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS(), Index: c.last.index}
 	return c.store.ArchiveCopy.GetLast() != nil && !c.hasUnprovenCopy() &&
-		c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
+		c.loss.committed.isReachedBy(c.last, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
 }
 
 // LoadArchiveCopy writes a copy into the empty store. receive returns the parts after header, and then io.EOF.

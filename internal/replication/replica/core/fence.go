@@ -81,7 +81,7 @@ func (c *Core) passesFence(message *raftpb.Message) bool {
 
 func (c *Core) fenceAllowsCampaign() bool {
 	return c.fence.isLifted || c.fence.requiredTerm != 0 && c.last.coversLog(c.fence.requiredLog) &&
-		(c.loss.isAccepted || c.fence.requiredCommit.isReachedBy(c.last.term, c.getLoggedTimeMS()))
+		(c.loss.isAccepted || c.fence.requiredCommit.isReachedBy(c.last, c.getLoggedTimeMS()))
 }
 
 func (c *Core) liftFenceIfCaughtUp() {
@@ -186,6 +186,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			LoggedTimeMs:        new(c.getLoggedTimeMS()),
 			CommittedTimeMs:     c.getCommitBound().TimeMS,
 			CommittedTerm:       c.getCommitBound().Term,
+			CommittedIndex:      c.getCommitBound().Index,
 			SavedCommit:         c.getReportedSavedCommit(),
 			HasInitializedClock: c.isClockInitialized,
 

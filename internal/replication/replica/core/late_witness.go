@@ -152,16 +152,13 @@ type lateCommit struct {
 	lacking memberSet
 }
 
-func (l *lateCommit) isReachedBy(lastTerm uint64, loggedTimeMS int64) bool {
-	return lastTerm >= l.saved.GetTerm() && loggedTimeMS >= l.saved.GetTimeMs()
-}
-
 func (c *Core) compareLateCommits(sender *peer, answer *pb.MemberReport) {
 	if answer.GetIsFenced() {
 		return
 	}
 	for _, late := range c.lateCommits {
-		if time.Duration(answer.AskedAtNs) > late.lastQuestionAt && !late.isReachedBy(answer.LastTerm, answer.GetLoggedTimeMs()) {
+		isReached := convertSavedCommit(late.saved).isReachedBy(getAnsweredLog(answer), answer.GetLoggedTimeMs())
+		if time.Duration(answer.AskedAtNs) > late.lastQuestionAt && !isReached {
 			late.lacking |= selectMember(sender.id)
 		}
 	}
@@ -171,7 +168,7 @@ func (c *Core) compareLateCommits(sender *peer, answer *pb.MemberReport) {
 // resolveLateCommits drops each commit that the member's log reaches, and reports each that a majority lacks.
 func (c *Core) resolveLateCommits() {
 	c.lateCommits = slices.DeleteFunc(c.lateCommits, func(late *lateCommit) bool {
-		if late.isReachedBy(c.last.term, c.getLoggedTimeMS()) {
+		if convertSavedCommit(late.saved).isReachedBy(c.last, c.getLoggedTimeMS()) {
 			return true
 		}
 		isLost := !c.IsFenced() && c.isQuorumWith(late.lacking)

@@ -13,42 +13,57 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// CommitBound is a lower bound on the time and on the term of a group's last committed entry. Either may be 0.
+// CommitBound is a lower bound on the time and on the term of a group's last committed entry. Index orders the entries
+// that have both, of which there are many while the time stands still after a step of the clocks. Any field may be 0.
 type CommitBound struct {
-	TimeMS int64
-	Term   uint64
+	TimeMS      int64
+	Term, Index uint64
 }
 
 // CommitReport is a member's or a witness's report.
 type CommitReport interface {
 	GetCommittedTimeMs() int64
 	GetCommittedTerm() uint64
+	GetCommittedIndex() uint64
 }
 
 // GetCommitBound returns the bound in report.
 func GetCommitBound(report CommitReport) CommitBound {
-	return CommitBound{TimeMS: report.GetCommittedTimeMs(), Term: report.GetCommittedTerm()}
+	return CommitBound{TimeMS: report.GetCommittedTimeMs(), Term: report.GetCommittedTerm(), Index: report.GetCommittedIndex()}
+}
+
+func convertSavedCommit(saved *pb.SavedCommit) CommitBound {
+	return CommitBound{TimeMS: saved.GetTimeMs(), Term: saved.GetTerm(), Index: saved.GetIndex()}
+}
+
+func (b CommitBound) compareTo(other CommitBound) int {
+	return cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.TimeMS, other.TimeMS), cmp.Compare(b.Index, other.Index))
 }
 
 // Merge returns the bound that follows from b and other.
 func (b CommitBound) Merge(other CommitBound) CommitBound {
 	b, other = b.dropIfSuperseded(other.Term), other.dropIfSuperseded(b.Term)
-	return CommitBound{TimeMS: max(b.TimeMS, other.TimeMS), Term: max(b.Term, other.Term)}
+	later := b
+	if other.compareTo(b) > 0 {
+		later = other
+	}
+	later.TimeMS = max(b.TimeMS, other.TimeMS)
+	return later
 }
 
 // isReachedBy also compares the term, because the last entries of a deposed leader can be later than a commit of its successor.
-func (b CommitBound) isReachedBy(lastTerm uint64, loggedTimeMS int64) bool {
-	return lastTerm >= b.Term && loggedTimeMS >= b.TimeMS
+func (b CommitBound) isReachedBy(last logPosition, loggedTimeMS int64) bool {
+	return loggedTimeMS >= b.TimeMS && CommitBound{TimeMS: loggedTimeMS, Term: last.term, Index: last.index}.compareTo(b) >= 0
 }
 
 // BuildReport returns a report without a reading of a clock.
 func (b CommitBound) BuildReport() *pb.WitnessReport {
-	return &pb.WitnessReport{CommittedTimeMs: b.TimeMS, CommittedTerm: b.Term}
+	return &pb.WitnessReport{CommittedTimeMs: b.TimeMS, CommittedTerm: b.Term, CommittedIndex: b.Index}
 }
 
-// SelectLaterCommit orders by term, and then by time. Either argument may be nil.
+// SelectLaterCommit orders by term, then by time, and then by index. Either argument may be nil.
 func SelectLaterCommit(left, right *pb.SavedCommit) *pb.SavedCommit {
-	if cmp.Or(cmp.Compare(right.GetTerm(), left.GetTerm()), cmp.Compare(right.GetTimeMs(), left.GetTimeMs())) > 0 {
+	if convertSavedCommit(right).compareTo(convertSavedCommit(left)) > 0 {
 		return right
 	}
 	return left
@@ -88,7 +103,7 @@ func (c *Core) getLoggedTimeMS() int64 { return max(c.loss.loggedTimeMS, c.appli
 
 // getCommitBound returns the value for the member's answers.
 func (c *Core) getCommitBound() CommitBound {
-	applied := CommitBound{TimeMS: c.applied.TimeMS, Term: c.applied.Term}
+	applied := CommitBound{TimeMS: c.applied.TimeMS, Term: c.applied.Term, Index: c.applied.Index}
 	if c.fence.isLifted || c.loss.isAccepted {
 		return applied
 	}
@@ -191,7 +206,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 // getRequiredCommit returns the bound that a surveyed log must reach. A log with a later term than a saved commit either
 // has that commit or follows an accepted loss, after which the group's time can be earlier.
 func (c *Core) getRequiredCommit() CommitBound {
-	saved := CommitBound{TimeMS: c.loss.saved.GetTimeMs(), Term: c.loss.saved.GetTerm()}
+	saved := convertSavedCommit(c.loss.saved)
 	if slices.ContainsFunc(c.listSurveyedLogs(), func(log *pb.MemberReport) bool { return log.GetLastTerm() > saved.Term }) {
 		return c.loss.committed
 	}
@@ -223,7 +238,7 @@ func (c *Core) describeDataLoss() string {
 		if !latest.coversLog(position) {
 			latest, latestID = position, index+1
 		}
-		if committed.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
+		if committed.isReachedBy(position, log.GetLoggedTimeMs()) {
 			latestWithCommit = selectLaterLog(latestWithCommit, position)
 		}
 	}
@@ -234,12 +249,12 @@ func (c *Core) describeDataLoss() string {
 	case committed.TimeMS == LostCommitBound.TimeMS:
 		return ErrLostCommit.Error()
 	case latestWithCommit.term == 0 && committed != CommitBound{}:
-		return fmt.Sprintf("no log reaches time_ms=%d and term=%d, but the group has committed them",
-			committed.TimeMS, committed.Term)
+		return fmt.Sprintf("no log reaches time_ms=%d, term=%d and index=%d, but the group has committed them",
+			committed.TimeMS, committed.Term, committed.Index)
 	case latestWithCommit != latest:
 		// Within one history, the latest log in Raft's order has every commit. See journal/bugs/replication/returned-disk-is-elected.md.
-		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d and term=%d",
-			latestID, committed.TimeMS, committed.Term)
+		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d, term=%d and index=%d",
+			latestID, committed.TimeMS, committed.Term, committed.Index)
 	default:
 		return cmp.Or(c.describeHistoryConflict(), c.describeUnprovenCopies())
 	}

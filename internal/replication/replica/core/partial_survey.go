@@ -308,14 +308,15 @@ func (c *Core) getAwaitedWrites() *pb.AwaitedWrites {
 	if awaited == 0 || !c.isSurveyStalled() {
 		return nil
 	}
-	writes := &pb.AwaitedWrites{}
+	writes, required, isReached := &pb.AwaitedWrites{}, c.getRequiredCommit(), false
 	for index, log := range c.listSurveyedLogs() {
 		if id := uint64(index + 1); id == c.config.MemberID || !awaited.hasMember(id) {
 			writes.AfterMs = max(writes.AfterMs, log.GetLoggedTimeMs())
+			isReached = isReached || required.isReachedBy(getAnsweredLog(log), log.GetLoggedTimeMs())
 		}
 	}
-	if committedMS := c.getRequiredCommit().TimeMS; committedMS > writes.AfterMs && committedMS != LostCommitBound.TimeMS {
-		writes.ConfirmedUntilMs = committedMS
+	if !isReached && required.TimeMS >= writes.AfterMs && required.TimeMS != LostCommitBound.TimeMS {
+		writes.ConfirmedUntilMs = required.TimeMS
 	}
 	return writes
 }

@@ -183,7 +183,7 @@ func (p *peer) describeOtherHistory() string {
 
 func (c *Core) addWitnessedTerms(report *pb.WitnessReport) {
 	for _, witnessed := range report.GetTerms() {
-		commit := CommitBound{Term: witnessed.GetTerm(), TimeMS: witnessed.GetLastTimeMs()}
+		commit := CommitBound{Term: witnessed.GetTerm(), TimeMS: witnessed.GetLastTimeMs(), Index: witnessed.GetLastIndex()}
 		c.witnessedTerms[witnessed.GetTermId()] = commit.Merge(c.witnessedTerms[witnessed.GetTermId()])
 	}
 	c.compareWitnessedTerms()
@@ -207,8 +207,8 @@ func (c *Core) compareWitnessedTerms() {
 			// A term before starts[0] may have been discarded.
 			isLost = isFound || index > 0
 		case index+1 < len(starts):
-			isLost = starts[index+1].PreviousTimeMS < commit.TimeMS
-		case c.applied.TimeMS < commit.TimeMS:
+			isLost = starts[index+1].PreviousTimeMS < commit.TimeMS || c.hasLaterTermAt(commit, starts[index+1])
+		case c.applied.TimeMS < commit.TimeMS || c.applied.Index < commit.Index:
 			continue
 		}
 		delete(c.witnessedTerms, termID)
@@ -217,6 +217,16 @@ func (c *Core) compareWitnessedTerms() {
 			c.stopAfterLostCommit()
 		}
 	}
+}
+
+// hasLaterTermAt reports whether the term of commit ends before its index in the applied log. next follows that term.
+func (c *Core) hasLaterTermAt(commit CommitBound, next TermStart) bool {
+	if commit.Index == 0 {
+		return false
+	}
+	// Raft's empty entry precedes next in its term. The log may be compacted, or have further such entries.
+	term, err := c.store.Log.Term(commit.Index)
+	return commit.Index+1 >= next.Index || err == nil && term > commit.Term
 }
 
 // listAppliedTermGaps returns the interval before each applied TermStart whose preceding term is known.

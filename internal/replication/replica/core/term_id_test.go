@@ -245,6 +245,24 @@ func TestTermsOfAWitnessInTheSurveyAreCompared(t *testing.T) {
 	g.expectNoFailure(g.members...)
 }
 
+func TestLateWitnessShowsALostCommitByItsIndexAlone(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		g := startRecordingGroup(t)
+		startThreeTerms(g)
+		leader, _ := g.getRoles()
+		starts := leader.core.applied.TermStarts
+		first, next := starts[0], starts[1]
+		// The empty entry of the next term follows the last one of the first.
+		witnessed := &pb.WitnessedTerm{Term: first.Term, TermId: first.ID, LastTimeMs: next.PreviousTimeMS, LastIndex: next.Index - 2}
+		if isLost {
+			witnessed.LastIndex++
+		}
+		if g.deliverLateReport(leader, &pb.WitnessReport{Terms: []*pb.WitnessedTerm{witnessed}}) != isLost {
+			t.Errorf("is_lost=%t: the leader has error=%v", isLost, leader.err)
+		}
+	}
+}
+
 func TestWitnessedTermDoesNotStopAFencedMemberWithAReturnedDisk(t *testing.T) {
 	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, keepLog, appendIdleEntries)
 	report := g.buildWitnessReport()

@@ -13,7 +13,7 @@ const maxMemberCount = 8
 
 // VotingRecord bounds what a member has done in its group. The driver keeps it in memory that outlasts the process,
 // where no rollback of a disk affects it, and replaces it before it carries out the next Output. It stands in for the
-// answers of silent peers in a survey. See journal/bugs/replication/two-members-stop.md. It has a fixed size, for encoding/binary.
+// answers of silent peers in a survey. See journal/bugs/replication/two-members-stop.md.
 type VotingRecord struct {
 	// ID is drawn when a member starts without a record.
 	ID uint64
@@ -110,7 +110,7 @@ func (c *Core) stepAcknowledgement(message *raftpb.Message) {
 
 // observeRelease runs before the replies to the commands of entry, which has committed.
 func (v *votingState) observeRelease(entry *raftpb.Entry) {
-	v.committed = v.committed.Merge(CommitBound{TimeMS: decodeEntryTimeMS(entry.GetData()), Term: entry.GetTerm()})
+	v.committed = v.committed.Merge(CommitBound{TimeMS: decodeEntryTimeMS(entry.GetData()), Term: entry.GetTerm(), Index: entry.GetIndex()})
 }
 
 // getRetainedLog returns the part of the member's log that a survey must require of a candidate. An entry that is only
