@@ -178,8 +178,10 @@ func (x *ArchiveEntries) GetEntries() []*ArchiveEntries_Entry {
 type ArchiveLeaseToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random value for this run of the archive's process.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	IssuedAtNs    int64  `protobuf:"varint,2,opt,name=issued_at_ns,json=issuedAtNs,proto3" json:"issued_at_ns,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IssuedAtNs  int64  `protobuf:"varint,2,opt,name=issued_at_ns,json=issuedAtNs,proto3" json:"issued_at_ns,omitempty"`
+	// Differs between any two archives that can run at the same time. Release 0.5.0 sends 0.
+	ArchiveId     uint32 `protobuf:"varint,3,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *ArchiveLeaseToken) GetIncarnation() uint64 {
 func (x *ArchiveLeaseToken) GetIssuedAtNs() int64 {
 	if x != nil {
 		return x.IssuedAtNs
+	}
+	return 0
+}
+
+func (x *ArchiveLeaseToken) GetArchiveId() uint32 {
+	if x != nil {
+		return x.ArchiveId
 	}
 	return 0
 }
@@ -813,11 +822,13 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2 .cervane.v1.ArchiveEntries.EntryR\aentries\x1a/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"W\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"v\n" +
 	"\x11ArchiveLeaseToken\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12 \n" +
 	"\fissued_at_ns\x18\x02 \x01(\x03R\n" +
-	"issuedAtNs\"}\n" +
+	"issuedAtNs\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x03 \x01(\rR\tarchiveId\"}\n" +
 	"\x11ArchiveChainStart\x12/\n" +
 	"\x04base\x18\x01 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04base\x127\n" +
 	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\xa8\x03\n" +

@@ -226,6 +226,11 @@ func (m *ArchiveLeaseToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchiveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IssuedAtNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedAtNs))
 		i--
@@ -795,6 +800,9 @@ func (m *ArchiveLeaseToken) SizeVT() (n int) {
 	}
 	if m.IssuedAtNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedAtNs))
+	}
+	if m.ArchiveId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1388,6 +1396,25 @@ func (m *ArchiveLeaseToken) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IssuedAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
+			}
+			m.ArchiveId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2804,8 +2804,10 @@ type LogEntry struct {
 	RenewsArchiveLease bool `protobuf:"varint,11,opt,name=renews_archive_lease,json=renewsArchiveLease,proto3" json:"renews_archive_lease,omitempty"`
 	// From version 7 it may replace requests: a columnar message block of a LogEntry that has only those.
 	CompressedRequests []byte `protobuf:"bytes,12,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With renews_archive_lease: the ArchiveLeaseToken.archive_id of the archive that holds the lease, or 0.
+	LeaseArchiveId uint32 `protobuf:"varint,13,opt,name=lease_archive_id,json=leaseArchiveId,proto3" json:"lease_archive_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -2885,6 +2887,13 @@ func (x *LogEntry) GetCompressedRequests() []byte {
 		return x.CompressedRequests
 	}
 	return nil
+}
+
+func (x *LogEntry) GetLeaseArchiveId() uint32 {
+	if x != nil {
+		return x.LeaseArchiveId
+	}
+	return 0
 }
 
 // GroupSettings is the part of a group's replicated state that only an operator changes.
@@ -3272,7 +3281,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"A\n" +
 	"\rLoggedRequest\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\rR\x06caller\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xad\x02\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xd7\x02\n" +
 	"\bLogEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
@@ -3282,7 +3291,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x120\n" +
 	"\x14renews_archive_lease\x18\v \x01(\bR\x12renewsArchiveLease\x12/\n" +
-	"\x13compressed_requests\x18\f \x01(\fR\x12compressedRequests\"\xf5\x03\n" +
+	"\x13compressed_requests\x18\f \x01(\fR\x12compressedRequests\x12(\n" +
+	"\x10lease_archive_id\x18\r \x01(\rR\x0eleaseArchiveId\"\xf5\x03\n" +
 	"\rGroupSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +

@@ -2329,6 +2329,11 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseArchiveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseArchiveId))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.CompressedRequests) > 0 {
 		i -= len(m.CompressedRequests)
 		copy(dAtA[i:], m.CompressedRequests)
@@ -3423,6 +3428,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	l = len(m.CompressedRequests)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeaseArchiveId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseArchiveId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9157,6 +9165,25 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				m.CompressedRequests = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseArchiveId", wireType)
+			}
+			m.LeaseArchiveId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseArchiveId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -320,6 +320,7 @@ const (
 	LogEntrySettings           = 10
 	LogEntryRenewsArchiveLease = 11
 	LogEntryCompressedRequests = 12
+	LogEntryLeaseArchiveID     = 13
 )
 
 // The fields of RegistrySnapshot.
