@@ -46,7 +46,8 @@ func newApprovalCommand() *cobra.Command {
 	group.Long = group.Short + `.
 
 Above its ledger's threshold, an operator's post, amendment, cancellation, payment, transfer, deposit, withdrawal or voiding
-waits until another operator approves it. Both need a token from "cervane token issue --operator" with the cluster's files.`
+waits until another operator approves it, and so does a trade, or a release, consent or setting that frees such an amount.
+Both need a token from "cervane token issue --operator" with the cluster's files.`
 	connection := addConnectionFlags(group)
 	group.AddCommand(
 		newApprovalListCommand(connection),
@@ -84,7 +85,9 @@ func newApprovalDecisionCommand(connection *connectionFlags, name, summary strin
 		}
 		approval := result.Approval
 		if approval == nil {
-			return errors.New("this decision was made earlier, and its record has expired from history")
+			return printDuplicate(s, result, classifyDuplicate(true, result.Resent), func(writer io.Writer) {
+				fmt.Fprintln(writer, "Its record has expired from history; a repetition of the decided write gets that write's result.")
+			})
 		}
 		err = reportAppliedWrite(requestID.getCondition(), func() error {
 			if kind := classifyDuplicate(result.Duplicate, result.Resent); kind != notDuplicate {
@@ -103,7 +106,7 @@ func explainDecidedWrite(approval *pb.Approval) error {
 	case approval.State == pb.ApprovalApproved && approval.Error != nil:
 		return fmt.Errorf("the write is approved, but has failed: %w", approval.Error)
 	case approval.State == pb.ApprovalRejected && approval.Error == nil:
-		return errors.New("the write had already applied, through a repetition that needed no approval")
+		return errors.New("the write had already applied, because its member has sent it too")
 	}
 	return nil
 }

@@ -78,9 +78,10 @@ func printTradeResult(s *session, key *pb.TradeKey, result *pb.WriteResult, kind
 	if kind == notDuplicate {
 		return tradeTable.printOne(s, result.Trade)
 	}
-	trade, err := s.api.GetTrade(s.ctx, key)
+	trade, _ := s.api.GetTrade(s.ctx, key)
 	if trade = cmp.Or(trade, result.Trade); trade == nil {
-		return err
+		// The trade has expired from history, or the token may not read it.
+		return printDuplicate(s, result, kind, func(io.Writer) {})
 	}
 	return printDuplicate(s, trade, kind, func(writer io.Writer) { tradeTable.writeRows(s, writer, trade) })
 }

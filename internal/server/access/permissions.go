@@ -141,6 +141,9 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 	case *pb.Write_PostTrade:
 		return c.authorizePayingPost("PostTrade", "a trade pays its counterparty as soon as it is matched")
 	case *pb.Write_CancelTrade:
+		if write.GetCancelTrade().GetRevoke() {
+			return c.authorizePayingPost("CancelTrade", "revoke=true lets the trade settle")
+		}
 		method = "CancelTrade"
 	case *pb.Write_Settings:
 		method = "UpdateAccountSettings"

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
@@ -63,9 +61,6 @@ func (l *Ledger) moveFunds(source transfer) {
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
-	if rejection := cmp.Or(l.checkNotRetired(), l.checkTransferAllowed(command)); rejection != nil {
-		return rejection
-	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}

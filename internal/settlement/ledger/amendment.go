@@ -42,7 +42,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	switch {
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && (command.Operator == "" || amount > target.GetAmount()):
 		return l.rejectSuspended(command.Debtor)
-	case command.LacksFundsPermission && target.IsUrgent():
+	case command.LacksFundsPermission && target.IsUrgent() && l.version < machine.VersionGuardTable:
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"id=%q is urgent, so the ledger pays it at once, and its amendment needs the permission funds", command.Id)
 	case (amount < target.GetAmount() || l.isPostponement(found, command.ValueDate)) &&

@@ -37,19 +37,22 @@ func (l *Ledger) setApprovalThreshold(command *pb.SetApprovalThresholdRequest) *
 	return &pb.LedgerResult{}
 }
 
-// applyOperatorWrite applies a write of the current actor, an operator, to a ledger that has a threshold.
+// applyOperatorWrite applies a write of the current actor, an operator, or stores it for its approval.
 func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader) *pb.LedgerResult {
 	approval := l.describeLargeWrite(command)
-	if approval == nil || cmp.Or(command.Rejection, command.GetPost().GetRejection()) != nil {
+	if cmp.Or(command.Rejection, command.GetPost().GetRejection()) != nil {
+		approval = nil
+	}
+	if approval == nil && !l.isAwaitingApproval(command) {
 		return l.applyCommand(machine.RoleGateway, command)
 	}
 	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
 		return result
 	}
-	switch stored := l.approvals.FindItem(approval.Id); {
+	switch stored := l.approvals.FindItem(l.getApprovalID(command)); {
 	case stored != nil && computeWriteDigest(stored.Command) != computeWriteDigest(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", approval.Id, l.config.ID)
+			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
 	case stored != nil:
 		return l.reportPendingApproval(stored.Approval)
 	case l.isActorDelegated:
@@ -58,6 +61,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d writes that await an approval", l.config.ID, maxPendingApprovals)
 	}
+	approval.Id = l.getApprovalID(command)
 	approval.Ledger, approval.State, approval.Requester, approval.RequestedAtMs =
 		l.config.ID, pb.ApprovalPending, l.describeActor(), l.timeMS
 	// The strings of a post alias its batch.
@@ -81,7 +85,11 @@ func (l *Ledger) applyStoredWrite(command *pb.LedgerCommand, rejection *pb.Error
 }
 
 func computeWriteDigest(command *pb.LedgerCommand) uint64 {
-	return computeRequestDigest(proto.CloneOf(command))
+	command = proto.CloneOf(command)
+	if command.Rejection = nil; command.GetPost() != nil {
+		command.GetPost().Rejection = nil
+	}
+	return computeRequestDigest(command)
 }
 
 func (l *Ledger) reportPendingApproval(approval *pb.Approval) *pb.LedgerResult {
@@ -120,7 +128,7 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 		return &pb.LedgerResult{Error: newDelegationError("approve a write")}
 	case isRemoved(decided.Participant) || isRemoved(decided.Counterparty):
 		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "a party has been removed since the write was sent")
-	case l.describeLargeWrite(stored.Command).GetAmount() > decided.Amount:
+	case l.describeIfAboveThreshold(stored.Command).GetAmount() > decided.Amount:
 		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"the obligation has grown beyond amount=%d of approval_id=%s; send the write again", decided.Amount, decided.Id)
 	}
@@ -148,6 +156,27 @@ func (l *Ledger) repeatApprovalDecision(command *pb.DecideApprovalRequest) *pb.L
 	default:
 		return &pb.LedgerResult{Approval: decided, Duplicate: true}
 	}
+}
+
+// encodeDecision returns the detail of the used ID of a command whose result has approval: 0, or for a decision the code of
+// the write's result plus 1.
+func (l *Ledger) encodeDecision(approval *pb.Approval) uint32 {
+	if approval == nil || l.version < machine.VersionDecisionVerdicts {
+		return 0
+	}
+	return uint32(approval.Error.GetCode()) + 1
+}
+
+// rebuildDecision returns what a result of encodeDecision has kept of the approval that command has decided, or nil.
+func (l *Ledger) rebuildDecision(command *pb.DecideApprovalRequest, detail uint32) *pb.Approval {
+	if detail == 0 {
+		return nil
+	}
+	approval := &pb.Approval{Ledger: l.config.ID, Id: command.Id, State: command.State}
+	if code := pb.ErrorCode(detail - 1); code != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		approval.Error = pb.NewError(code, "the write of approval_id=%s was rejected with %s on ledger=%d", command.Id, formatCode(code), l.config.ID)
+	}
+	return approval
 }
 
 func (l *Ledger) emitApproval(approval *pb.Approval) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -24,12 +25,9 @@ const (
 	maxExcludedAddresses = 16
 )
 
-// bindVault is final. It also applies while payments are suspended, because the lost data may include the binding.
+// bindVault is final.
 func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
-	if rejection := l.checkNotRetired(); rejection != nil {
-		return rejection
-	}
-	if err := validateVault(vault); err != nil {
+	if err := cmp.Or(validateVault(vault), l.validateVaultTexts(vault)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	switch {
@@ -66,6 +64,29 @@ func validateVault(vault *pb.Vault) *pb.Error {
 			len(vault.Attestors), len(vault.ExcludedAddresses), attestorCount, maxExcludedAddresses)
 	}
 	return nil
+}
+
+// validateVaultTexts refuses what would keep every attestor or every withdrawal from being accepted.
+func (l *Ledger) validateVaultTexts(vault *pb.Vault) *pb.Error {
+	if l.version < machine.VersionCaselessVaultAddresses {
+		return nil
+	}
+	if _, err := regexp.Compile(l.anchorAddressPattern(vault)); err != nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "address_pattern=%q leaves a quotation open", vault.GetAddressPattern())
+	}
+	for _, text := range slices.Concat(vault.GetAttestors(), vault.GetExcludedAddresses()) {
+		if text != strings.TrimSpace(text) {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the attestor or address %q begins or ends with a space", text)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) anchorAddressPattern(vault *pb.Vault) string {
+	if l.version < machine.VersionCaselessVaultAddresses {
+		return "^(?:" + vault.GetAddressPattern() + ")$"
+	}
+	return "^(?i:" + vault.GetAddressPattern() + ")$"
 }
 
 // attestEvents records the report of the current actor, and applies its events if another attestor has reported the same.
@@ -157,9 +178,12 @@ func (l *Ledger) checkBackedTransfer(command *pb.TransferCommand) *pb.LedgerResu
 	if command.Payer == swap.Issuer {
 		return newRejection(invalid, "ledger=%d is funded only by deposits in vault=%q", l.config.ID, vault.Id)
 	}
-	isAddress, _ := regexp.MatchString("^(?:"+vault.AddressPattern+")$", address)
+	isAddress, _ := regexp.MatchString(l.anchorAddressPattern(vault), address)
+	isExcluded := slices.ContainsFunc(vault.ExcludedAddresses, func(excluded string) bool {
+		return excluded == address || strings.EqualFold(excluded, address) && l.version >= machine.VersionCaselessVaultAddresses
+	})
 	switch {
-	case !isAddress || address == "" || slices.Contains(vault.ExcludedAddresses, address):
+	case !isAddress || address == "" || isExcluded:
 		return newRejection(invalid, "beneficiary=%q, but a withdrawal from ledger=%d needs an address that vault=%q can pay",
 			command.Beneficiary, l.config.ID, vault.Id)
 	case vault.HasEip55Checksum && !swap.HasValidEIP55Checksum(command.Beneficiary):

@@ -91,7 +91,7 @@ func (l *Ledger) configureAccountOnce(command *pb.LedgerCommand) *pb.LedgerResul
 	ledgerCount := change.LedgerCount
 	change.LedgerCount = 0
 	isInherited := l.version >= machine.VersionInheritedChanges && command.GetReapplication().GetIsInherited()
-	result := l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
+	result := l.applyOnce(command, func() *pb.LedgerResult {
 		change.LedgerCount = ledgerCount
 		return l.configureAccount(change, isInherited)
 	})

@@ -18,7 +18,7 @@ func (l *Ledger) setSchedule(command *pb.LedgerCommand) *pb.LedgerResult {
 	if l.version >= machine.VersionDayActions {
 		command.GetDay().StoresAction = false
 	}
-	return l.applyOnce(swap.CloseOperator, request.RequestId, command, func() *pb.LedgerResult {
+	return l.applyOnce(command, func() *pb.LedgerResult {
 		state := l.replaceDayState()
 		if l.version >= machine.VersionCalendarTimeZone {
 			state.UnscheduledTimeZone = cmp.Or(request.TimeZone, state.GetTimeZoneName())

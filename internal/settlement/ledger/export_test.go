@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"reflect"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // MaxOpenObligations is the ledger's limit.
@@ -40,4 +42,13 @@ const MaxReleasedCount = maxReleasedCount
 // RaiseDeferredCount counts count more deferred obligations, without their rows.
 func (l *Ledger) RaiseDeferredCount(count int) {
 	*(*int)(reflect.ValueOf(l.deferred).Elem().FieldByName("count").Addr().UnsafePointer()) += count
+}
+
+// GetGuardCells returns, for the name of each guard, whether it applies to command, or nil for an empty cell.
+func GetGuardCells(command *pb.LedgerCommand) map[string]*bool {
+	row, cells := reflect.ValueOf(getGuards(command)), map[string]*bool{}
+	for index := range row.NumField() {
+		cells[row.Type().Field(index).Name] = map[guardRule]*bool{guarded: new(true), exempt: new(false)}[guardRule(row.Field(index).Uint())]
+	}
+	return cells
 }

@@ -34,7 +34,7 @@ func (f *fixture) asMember(name string) writeSender {
 	return writeSender{fixture: f, actor: wire.NewActor(pb.ActorRole_ACTOR_ROLE_PARTICIPANT, name, "token")}
 }
 
-func (s writeSender) expectWrite(message any, expected pb.ErrorCode) *pb.LedgerResult {
+func (s writeSender) sendWrite(message any) *pb.LedgerResult {
 	s.t.Helper()
 	batch := wire.StartClientWrites(nil, s.header, s.actor)
 	switch message := message.(type) {
@@ -48,7 +48,12 @@ func (s writeSender) expectWrite(message any, expected pb.ErrorCode) *pb.LedgerR
 	}
 	response := &pb.LedgerResponse{}
 	s.decodeMessage(s.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: batch})[0], response)
-	result := append(response.Results, &pb.LedgerResult{})[0]
+	return append(response.Results, &pb.LedgerResult{})[0]
+}
+
+func (s writeSender) expectWrite(message any, expected pb.ErrorCode) *pb.LedgerResult {
+	s.t.Helper()
+	result := s.sendWrite(message)
 	if result.Error.GetCode() != expected {
 		s.t.Fatalf("%T{%v} has error=%v, expected %s", message, message, result.Error, expected)
 	}

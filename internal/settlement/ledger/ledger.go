@@ -292,41 +292,30 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_Post:
 		return l.postObligation(preparePostCommand(kind.Post), kind.Post.Rejection)
 	case *pb.LedgerCommand_Amend:
-		return l.applyOnce(kind.Amend.Debtor, kind.Amend.RequestId, command,
-			func() *pb.LedgerResult { return l.amendObligation(kind.Amend) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.amendObligation(kind.Amend) })
 	case *pb.LedgerCommand_CancelObligation:
-		return l.applyOnce(kind.CancelObligation.Debtor, kind.CancelObligation.RequestId, command,
-			func() *pb.LedgerResult { return l.cancelObligation(kind.CancelObligation) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.cancelObligation(kind.CancelObligation) })
 	case *pb.LedgerCommand_PayObligation:
-		return l.applyOnce(kind.PayObligation.Debtor, kind.PayObligation.RequestId, command,
-			func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) })
 	case *pb.LedgerCommand_HoldObligation:
-		return l.applyOnce(kind.HoldObligation.Party, kind.HoldObligation.RequestId, command,
-			func() *pb.LedgerResult { return l.changeHold(command) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.changeHold(command) })
 	case *pb.LedgerCommand_ConfirmObligation:
-		return l.applyOnce(kind.ConfirmObligation.Creditor, kind.ConfirmObligation.RequestId, command,
-			func() *pb.LedgerResult { return l.confirmObligation(kind.ConfirmObligation) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.confirmObligation(kind.ConfirmObligation) })
 	case *pb.LedgerCommand_UpdateSettings:
-		return l.applyOnce(kind.UpdateSettings.Participant, kind.UpdateSettings.RequestId, command,
-			func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
 	case *pb.LedgerCommand_Transfer:
-		l.adoptPaddedID(kind.Transfer)
-		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
-			func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
+		adoptPaddedID(kind.Transfer, l.version, l.isUsedID)
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
 	case *pb.LedgerCommand_DecideWithdrawal:
-		return l.applyOnce(swap.Issuer, kind.DecideWithdrawal.RequestId, command,
-			func() *pb.LedgerResult { return l.decideWithdrawal(kind.DecideWithdrawal) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.decideWithdrawal(kind.DecideWithdrawal) })
 	case *pb.LedgerCommand_DecideApproval:
-		return l.applyOnce(swap.Issuer, kind.DecideApproval.RequestId, command,
-			func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
 	case *pb.LedgerCommand_BindVault:
-		return l.applyOnce(swap.Issuer, kind.BindVault.RequestId, command,
-			func() *pb.LedgerResult { return l.bindVault(kind.BindVault.Vault) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.bindVault(kind.BindVault.Vault) })
 	case *pb.LedgerCommand_Attest:
 		return l.attestEvents(kind.Attest)
 	case *pb.LedgerCommand_SetApprovalThreshold:
-		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
-			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
 	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_NoteRetirement,
 		*pb.LedgerCommand_HoldProvider:
 		return l.applyCashLegCommand(command)
@@ -337,10 +326,9 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_InheritControls:
 		return l.inheritControls(kind.InheritControls)
 	case *pb.LedgerCommand_SetPaused:
-		return l.applyOnce(swap.Issuer, kind.SetPaused.RequestId, command,
-			func() *pb.LedgerResult { return l.changePause(kind.SetPaused) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.changePause(kind.SetPaused) })
 	case *pb.LedgerCommand_Retire:
-		return l.retireLedger()
+		return l.retireLedger(command)
 	case *pb.LedgerCommand_RevokeToken:
 		return l.revokeToken(kind.RevokeToken)
 	case *pb.LedgerCommand_NoteMembers:

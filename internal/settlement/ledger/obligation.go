@@ -106,17 +106,22 @@ func compareOpenPost(ledgerID uint32, post *wire.Post, open *debts.Obligation, t
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }
 
-// addObligation opens the obligation of a valid post with a new ID, or returns a rejection.
-// debtor is compact.None if it has no account. A restored debt has passed its debtor's suspension and limits before.
-func (l *Ledger) addObligation(write *preparedWrite, debtor int32, isRestored bool) (rejection *pb.LedgerResult) {
-	post, creditor := &write.Post, write.Parties[debts.SideCreditor]
+// checkNewPost returns the rejection of a valid post with a new ID, whoever its parties are.
+func (l *Ledger) checkNewPost(post *wire.Post) *pb.LedgerResult {
 	if l.isRetired() {
 		return l.checkNotRetired()
 	}
 	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
 		return rejection
 	}
-	if rejection := l.checkLedgerCapacity(post); rejection != nil {
+	return l.checkLedgerCapacity(post)
+}
+
+// addObligation opens the obligation of a valid post with a new ID, or returns a rejection.
+// debtor is compact.None if it has no account. A restored debt has passed its debtor's suspension and limits before.
+func (l *Ledger) addObligation(write *preparedWrite, debtor int32, isRestored bool) (rejection *pb.LedgerResult) {
+	post, creditor := &write.Post, write.Parties[debts.SideCreditor]
+	if rejection := l.checkNewPost(post); rejection != nil {
 		return rejection
 	}
 	if debtor == compact.None {

@@ -73,5 +73,8 @@ func (l *Ledger) setPaused(paused bool, resumeAtMS int64) {
 	if resumeAtMS == 0 {
 		l.backupResumeAtMS = 0
 	}
-	l.emitPaused()
+	// The last such event of a retired ledger announces its retirement.
+	if !l.isRetired() || l.version < machine.VersionGuardTable {
+		l.emitPaused()
+	}
 }

@@ -13,9 +13,6 @@ import (
 // obligation. Only an operator may do so for a suspended debtor. A hold, a later
 // value date or a pause prevents netting, not payment.
 func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResult {
-	if rejection := l.checkDebtPaymentAllowed(command.Debtor); rejection != nil {
-		return rejection
-	}
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}

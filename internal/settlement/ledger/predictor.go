@@ -179,8 +179,7 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 	}
 	for write := new(wire.Write); reader.ReadWrite(write); {
 		post := &write.Post
-		threshold := p.ledger.approvalThreshold
-		needsApproval := threshold != 0 && post.Amount > threshold && reader.Actor.IsOperator()
+		needsApproval := reader.Actor.IsOperator() && p.ledger.needsPostApproval(post)
 		if write.Command != nil || needsApproval || !p.isAdmissible(post) {
 			// A retryable result would refuse the rest of an ordered batch.
 			if header != nil && header.IsOrdered {

@@ -26,6 +26,12 @@ func listPendingItems[Item any, Message interface {
 }
 
 func (l *Ledger) listApprovals(query *pb.PendingQuery, result *pb.LedgerQueryResult) {
+	if query.Id != "" {
+		if stored := l.approvals.FindItem(query.Id); stored != nil {
+			result.Approvals = []*pb.Approval{stored.Approval}
+		}
+		return
+	}
 	result.Approvals, result.NextPageToken = listPendingItems(&l.approvals, query, (*pb.PendingApproval).GetApproval)
 }
 

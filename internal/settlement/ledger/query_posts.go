@@ -23,7 +23,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		unopenedIndexes = append(unopenedIndexes, index)
 		result.PostResults[index] = &pb.LedgerResult{Error: message.Rejection}
 		if message.Rejection == nil {
-			result.PostResults[index].Error = l.checkExtension(&post.Attributes).GetError()
+			result.PostResults[index].Error = l.checkNewPost(&post).GetError()
 		}
 		if result.PostResults[index].Error == nil && debtor != compact.None {
 			result.PostResults[index].Error = l.rejectNewDebt(&post, debtor).GetError()

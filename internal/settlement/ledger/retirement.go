@@ -66,7 +66,7 @@ func (l *Ledger) noteRetirement(number uint32) *pb.LedgerResult {
 }
 
 // retireLedger is idempotent, so it needs no request ID.
-func (l *Ledger) retireLedger() *pb.LedgerResult {
+func (l *Ledger) retireLedger(command *pb.LedgerCommand) *pb.LedgerResult {
 	switch {
 	case l.version < machine.VersionRetirement:
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
@@ -75,6 +75,9 @@ func (l *Ledger) retireLedger() *pb.LedgerResult {
 	case l.awaitsCompletion:
 		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 			"ledger=%d has lost data, and is not retired until an operator has completed its lost legs", l.config.ID)
+	}
+	if rejection := l.checkGuards(command); rejection != nil && l.version >= machine.VersionGuardTable {
+		return rejection
 	}
 	if holdings := l.listHoldings(); len(holdings) > 0 {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

@@ -13,9 +13,6 @@ func (l *Ledger) updateSettings(command *pb.UpdateSettingsCommand) *pb.LedgerRes
 	if err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if rejection := l.checkNotRetired(); rejection != nil {
-		return rejection
-	}
 	number, rejection := l.openAccount(command.Participant)
 	if rejection != nil {
 		return rejection

@@ -64,11 +64,11 @@ func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult
 	if note, isNote := command.Kind.(*pb.LedgerCommand_NoteRetirement); isNote {
 		return l.noteRetirement(note.NoteRetirement)
 	}
-	if rejection := l.checkTradesChangeable(); rejection != nil {
+	if rejection := l.checkTradesChangeable(); rejection != nil && (l.version < machine.VersionGuardTable || !l.isApprovalStep(command.Rejection)) {
 		return rejection
 	}
 	if request := command.GetCancelTrade(); request != nil {
-		return l.applyOnce(request.Key.GetParty(), request.RequestId, command, func() *pb.LedgerResult { return l.cancelTrade(request) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.cancelTrade(request) })
 	}
 	return l.postTrade(command.GetPostTrade(), command.Rejection)
 }
@@ -248,6 +248,15 @@ func rebuildClosedTrade(trade *pb.Trade, used machine.IDRecord) *pb.Trade {
 	trade.State, trade.SettledSliceCount = getClosedTradeState(used), used.Detail
 	setPaidAmounts(trade)
 	return trade
+}
+
+// findRetainedTrade returns nil for a trade that is unknown, or has expired from history.
+func (l *Ledger) findRetainedTrade(request *pb.TradeKey) *pb.Trade {
+	key := trades.NewKey(request.GetParty(), request.GetCounterparty(), request.GetId())
+	if open := l.cashLegs.trades.FindTrade(key); open != nil {
+		return open
+	}
+	return l.loadClosedTrade(key)
 }
 
 func (l *Ledger) cancelTrade(request *pb.CancelTradeRequest) *pb.LedgerResult {

@@ -19,7 +19,7 @@ import (
 // The kinds of used ID. Their values are stored. debts.ComputeKey has a further one.
 const (
 
-	// idRequest, owner, request ID: the first result of any other write.
+	// idRequest, owner, request ID: the first result of any other write. Its detail is that of encodeDecision.
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
 	// refusal marker; see machine.VersionDurableRefusals. It has a cursor if the journal alone holds the submission.
@@ -58,11 +58,13 @@ func computeRequestDigest(command *pb.LedgerCommand) uint64 {
 		operator = &kind.PayObligation.Operator
 	case *pb.LedgerCommand_HoldObligation:
 		operator = &kind.HoldObligation.Operator
+		defer func(isLacking bool) { kind.HoldObligation.LacksFundsPermission = isLacking }(kind.HoldObligation.LacksFundsPermission)
+		kind.HoldObligation.LacksFundsPermission = false
 	case *pb.LedgerCommand_ConfirmObligation:
 		operator = &kind.ConfirmObligation.Operator
 	}
-	defer func(name string) { *operator = name }(*operator)
-	*operator = ""
+	defer func(name string, needsApproval bool) { *operator, command.NeedsApproval = name, needsApproval }(*operator, command.NeedsApproval)
+	*operator, command.NeedsApproval = "", false
 	return computeCommandDigest(command)
 }
 
@@ -100,30 +102,67 @@ func getClosedState(record machine.IDRecord) pb.ObligationState {
 	return pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED
 }
 
-// applyOnce runs execute for the first command with (owner, requestID) and
+// getRequestID returns the scope and the value of the ID of a client's write, which are empty if it has no request ID.
+func getRequestID(command *pb.LedgerCommand) (owner, requestID string) {
+	switch kind := command.Kind.(type) {
+	case *pb.LedgerCommand_Amend:
+		return kind.Amend.Debtor, kind.Amend.RequestId
+	case *pb.LedgerCommand_CancelObligation:
+		return kind.CancelObligation.Debtor, kind.CancelObligation.RequestId
+	case *pb.LedgerCommand_PayObligation:
+		return kind.PayObligation.Debtor, kind.PayObligation.RequestId
+	case *pb.LedgerCommand_HoldObligation:
+		return kind.HoldObligation.Party, kind.HoldObligation.RequestId
+	case *pb.LedgerCommand_ConfirmObligation:
+		return kind.ConfirmObligation.Creditor, kind.ConfirmObligation.RequestId
+	case *pb.LedgerCommand_UpdateSettings:
+		return kind.UpdateSettings.Participant, kind.UpdateSettings.RequestId
+	case *pb.LedgerCommand_Transfer:
+		return kind.Transfer.Payer, kind.Transfer.RequestId
+	case *pb.LedgerCommand_CancelTrade:
+		return kind.CancelTrade.Key.GetParty(), kind.CancelTrade.RequestId
+	case *pb.LedgerCommand_DecideWithdrawal:
+		return swap.Issuer, kind.DecideWithdrawal.RequestId
+	case *pb.LedgerCommand_DecideApproval:
+		return swap.Issuer, kind.DecideApproval.RequestId
+	case *pb.LedgerCommand_BindVault:
+		return swap.Issuer, kind.BindVault.RequestId
+	case *pb.LedgerCommand_SetApprovalThreshold:
+		return swap.Issuer, kind.SetApprovalThreshold.RequestId
+	case *pb.LedgerCommand_SetPaused:
+		return swap.Issuer, kind.SetPaused.RequestId
+	case *pb.LedgerCommand_ConfigureAccount:
+		return kind.ConfigureAccount.Participant, kind.ConfigureAccount.RequestId
+	case *pb.LedgerCommand_Day:
+		return swap.CloseOperator, kind.Day.GetSetSchedule().GetRequestId()
+	}
+	return "", ""
+}
+
+// applyOnce runs the guards and applyRule for the first command with its request ID, and
 // repeats that result afterwards (S7). Rejections are repeated too; otherwise a
 // delayed duplicate could succeed after its client was told that it had failed.
-func (l *Ledger) applyOnce(
-	owner, requestID string, command *pb.LedgerCommand, execute func() *pb.LedgerResult,
-) *pb.LedgerResult {
+func (l *Ledger) applyOnce(command *pb.LedgerCommand, applyRule func() *pb.LedgerResult) *pb.LedgerResult {
+	owner, requestID := getRequestID(command)
 	if err := swap.ValidateID("participant", owner); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	if err := swap.ValidateID("request_id", requestID); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
+	execute := func() *pb.LedgerResult {
+		if rejection := l.checkGuards(command); rejection != nil {
+			return rejection
+		}
+		return applyRule()
+	}
 	if rejection := command.Rejection; rejection != nil && l.version >= machine.VersionStoredRejections {
 		command.Rejection = nil
-		execute = func() *pb.LedgerResult {
-			if rejection == errApprovalNeeded && (l.isOperatorRecoveringPayouts() || l.admitsFundingPayments() || command.GetTransfer().GetIsAlreadyPaid()) {
-				return &pb.LedgerResult{Error: rejection}
-			}
-			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})
-		}
+		execute = func() *pb.LedgerResult { return l.getAttachedResult(rejection) }
 	}
 	if l.getReapplication(command).GetHasNoEffect() {
 		execute = func() *pb.LedgerResult {
-			return l.rebuildResult(requestID, command, pb.ErrorCode_ERROR_CODE_UNSPECIFIED)
+			return l.rebuildResult(requestID, command, machine.IDRecord{})
 		}
 	}
 	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(l.getClientCommand(command))
@@ -132,7 +171,7 @@ func (l *Ledger) applyOnce(
 		result := execute()
 		if !result.Error.GetRetryable() {
 			l.history.PutID(key, machine.IDRecord{
-				Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode()),
+				Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode()), Detail: l.encodeDecision(result.Approval),
 			})
 			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
 		}
@@ -149,7 +188,7 @@ func (l *Ledger) applyOnce(
 	}
 	result := loadMessage[pb.RequestRecord](l, l.buildKey(keyRequest, owner, requestID)).GetResult()
 	if result == nil {
-		result = l.rebuildResult(requestID, command, pb.ErrorCode(record.Verdict))
+		result = l.rebuildResult(requestID, command, record)
 	}
 	result.Duplicate = true
 	return result
@@ -162,8 +201,8 @@ func rejectConflict(ledgerID uint32, owner, id string) *pb.LedgerResult {
 
 // rebuildResult replaces a result that has expired from history. It has the
 // first verdict, and the present state of the command's account or obligation.
-func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code pb.ErrorCode) *pb.LedgerResult {
-	if code != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, record machine.IDRecord) *pb.LedgerResult {
+	if code := pb.ErrorCode(record.Verdict); code != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		return newRejection(code, "request_id=%q was rejected with %s on ledger=%d; use a new ID to try again",
 			requestID, formatCode(code), l.config.ID)
 	}
@@ -184,6 +223,10 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 		if change := kind.ConfirmObligation; l.isCreditor(change.Creditor, change.Debtor, change.Id) {
 			result.Obligation, result.ObligationState = l.findObligation(change.Debtor, change.Id)
 		}
+	case *pb.LedgerCommand_DecideApproval:
+		result.Approval = l.rebuildDecision(kind.DecideApproval, record.Detail)
+	case *pb.LedgerCommand_CancelTrade:
+		result.Trade = l.findRetainedTrade(kind.CancelTrade.Key)
 	case *pb.LedgerCommand_UpdateSettings:
 		reported = l.accounts.FindNumber(kind.UpdateSettings.Participant)
 	case *pb.LedgerCommand_ConfigureAccount:
@@ -277,22 +320,24 @@ const maxPaddedIDDigits = 40
 
 // adoptPaddedID gives a command with IgnoresLeadingZeros the spelling of its ID that is already used, if any, so that it
 // repeats that write. It clears the flag, which is no part of the write's digest.
-func (l *Ledger) adoptPaddedID(command *pb.TransferCommand) {
-	if !command.IgnoresLeadingZeros || l.version < machine.VersionPaddedIDs {
+func adoptPaddedID(command *pb.TransferCommand, version uint8, isUsed func(machine.IDKey) bool) {
+	if !command.IgnoresLeadingZeros || version < machine.VersionPaddedIDs {
 		return
 	}
 	command.IgnoresLeadingZeros = false
-	isUsed := func(id string) bool {
-		_, isFound := l.history.GetID(machine.NewIDKey(idRequest, command.Payer, id))
-		return isFound
-	}
-	if strings.Trim(command.RequestId, "0123456789") != "" || command.RequestId == "" || isUsed(command.RequestId) {
+	getKey := func(id string) machine.IDKey { return machine.NewIDKey(idRequest, command.Payer, id) }
+	if strings.Trim(command.RequestId, "0123456789") != "" || command.RequestId == "" || isUsed(getKey(command.RequestId)) {
 		return
 	}
 	for id := cmp.Or(strings.TrimLeft(command.RequestId, "0"), "0"); len(id) <= maxPaddedIDDigits; id = "0" + id {
-		if isUsed(id) {
+		if isUsed(getKey(id)) {
 			command.RequestId = id
 			return
 		}
 	}
+}
+
+func (l *Ledger) isUsedID(key machine.IDKey) bool {
+	_, isFound := l.history.GetID(key)
+	return isFound
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -53,25 +55,48 @@ func (l *Ledger) getFreeSupply() int64 {
 	return l.accounts.GetAccount(l.accounts.FindNumber(swap.Issuer)).GetFreeFunds() - l.withdrawals.total
 }
 
-// applyTransfer is transferFunds, after which a withdrawal with a beneficiary is pending.
-func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
-	if rejection := l.checkBackedTransfer(command); rejection != nil {
-		return rejection
+// checkFundingRules returns the rejection of a deposit, a withdrawal or a decision that the ledger's vault or its table of
+// withdrawals does not allow.
+func (l *Ledger) checkFundingRules(command *pb.LedgerCommand) *pb.LedgerResult {
+	switch transfer, decision := command.GetTransfer(), command.GetDecideWithdrawal(); {
+	case transfer != nil:
+		return cmp.Or(l.checkBackedTransfer(transfer), l.checkWithdrawalFits(transfer))
+	case decision == nil:
+	case decision.State != pb.WithdrawalConfirmed && decision.State != pb.WithdrawalVoided:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "state=%s, expected %s or %s",
+			decision.State, pb.WithdrawalConfirmed, pb.WithdrawalVoided)
+	case l.backing != nil:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"ledger=%d has a vault, which may pay a withdrawal at any time, so no operator decides it", l.config.ID)
 	}
-	if command.Beneficiary == "" || command.Payee != swap.Issuer || l.version < machine.VersionPendingWithdrawals {
-		return l.transferFunds(command)
-	}
+	return nil
+}
+
+func (l *Ledger) isPendingWithdrawal(command *pb.TransferCommand) bool {
+	return command.Beneficiary != "" && command.Payee == swap.Issuer && l.version >= machine.VersionPendingWithdrawals
+}
+
+func (l *Ledger) checkWithdrawalFits(command *pb.TransferCommand) *pb.LedgerResult {
 	switch count := l.withdrawals.counts[command.Payer]; {
+	case !l.isPendingWithdrawal(command):
 	case l.withdrawals.FindItem(joinWithdrawalID(command.Payer, command.RequestId)) != nil:
 		// The withdrawal has outlasted id_retention.
 		return rejectConflict(l.config.ID, command.Payer, command.RequestId)
 	case count >= maxPendingWithdrawalsPerMember || l.withdrawals.GetCount() >= maxPendingWithdrawals:
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"participant=%q has %d of at most %d pending withdrawals on ledger=%d, which has %d of at most %d",
+		code := pb.ErrorCode_ERROR_CODE_LIMIT_REACHED
+		if l.version < machine.VersionGuardTable {
+			code = pb.ErrorCode_ERROR_CODE_OVERLOADED
+		}
+		return newRejection(code, "participant=%q has %d of at most %d pending withdrawals on ledger=%d, which has %d of at most %d",
 			command.Payer, count, maxPendingWithdrawalsPerMember, l.config.ID, l.withdrawals.GetCount(), maxPendingWithdrawals)
 	}
+	return nil
+}
+
+// applyTransfer is transferFunds, after which a withdrawal with a beneficiary is pending.
+func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
 	result := l.transferFunds(command)
-	if result.Error == nil {
+	if result.Error == nil && l.isPendingWithdrawal(command) {
 		result.Withdrawal = &pb.Withdrawal{
 			Ledger: l.config.ID, Participant: command.Payer, Id: command.RequestId, Amount: command.Amount,
 			Beneficiary: command.Beneficiary, Reference: command.Reference, State: pb.WithdrawalPending, RequestedAtMs: l.timeMS,
@@ -91,17 +116,6 @@ func (l *Ledger) applyTransfer(command *pb.TransferCommand) *pb.LedgerResult {
 }
 
 func (l *Ledger) decideWithdrawal(command *pb.DecideWithdrawalRequest) *pb.LedgerResult {
-	if command.State != pb.WithdrawalConfirmed && command.State != pb.WithdrawalVoided {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "state=%s, expected %s or %s",
-			command.State, pb.WithdrawalConfirmed, pb.WithdrawalVoided)
-	}
-	if l.backing != nil {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"ledger=%d has a vault, which may pay a withdrawal at any time, so no operator decides it", l.config.ID)
-	}
-	if rejection := l.checkDecisionAllowed(command); rejection != nil {
-		return rejection
-	}
 	withdrawal := l.findWithdrawal(command.Participant, command.Id)
 	switch withdrawal.GetState() {
 	case pb.WithdrawalPending:

@@ -75,8 +75,8 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 			return rejection
 		}
 	}
-	hasThreshold := l.approvalThreshold != 0 && header != nil && l.actor.IsOperator()
-	if hasThreshold && write.Command == nil && write.err == nil && write.Post.Amount > l.approvalThreshold {
+	isByOperator := header != nil && l.actor.IsOperator()
+	if isByOperator && write.Command == nil && write.err == nil && l.needsPostApproval(&write.Post) {
 		return l.applyOperatorWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}, header)
 	}
 	var quotaError *pb.Error
@@ -96,7 +96,7 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 		post.Rejection = cmp.Or(quotaError, post.Rejection)
 	}
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
-	if hasThreshold {
+	if isByOperator && (l.approvalThreshold != 0 || l.version >= machine.VersionGuardTable && command.Reapplication == nil) {
 		return l.applyOperatorWrite(&command, header)
 	}
 	return l.applyAsFirstActor(&command)

@@ -2,6 +2,7 @@ package swap
 
 import (
 	"encoding/hex"
+	"fmt"
 	"strings"
 
 	"golang.org/x/crypto/sha3"
@@ -25,3 +26,6 @@ func HasValidEIP55Checksum(address string) bool {
 	}
 	return true
 }
+
+// DescribeVaultID returns the start of the details of an approval that binds the vault with id.
+func DescribeVaultID(id string) string { return fmt.Sprintf("vault=%.128q", id) }

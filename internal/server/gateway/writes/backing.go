@@ -2,11 +2,13 @@ package writes
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/gateway/itemstream"
 	"github.com/cervane/cervane/internal/server/gateway/members"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,26 +19,34 @@ func (s *Service) BindVault(ctx context.Context, request *pb.BindVaultRequest) (
 	if err := lookalike.ValidateNewID("request_id", request.RequestId); err != nil {
 		return nil, err
 	}
-	if err := s.checkVaultUnused(ctx, request); err != nil {
+	// An approval between the two checks turns a pending binding into one that the second check finds.
+	if err := s.checkNoPendingBinding(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := s.checkVaultUnbound(ctx, request.Ledger, func(vaultID string) bool { return vaultID == request.Vault.GetId() }); err != nil {
 		return nil, err
 	}
 	command := &pb.BindVaultRequest{Vault: request.Vault, RequestId: request.RequestId}
 	return s.newWritePlan(ctx).executeVaultCommand(ctx, request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_BindVault{BindVault: command}})
 }
 
-// checkVaultUnused refuses a vault that backs another ledger, because both would credit its deposits.
-func (s *Service) checkVaultUnused(ctx context.Context, request *pb.BindVaultRequest) *pb.Error {
-	for index, ledger := range s.groups.Ledgers {
-		if uint32(index+1) == request.Ledger || ledger.CheckVersion(machine.VersionVaults) != nil {
-			continue
-		}
+// listOtherVaultLedgers returns the ledgers that can have a vault, except for the one with number.
+func (s *Service) listOtherVaultLedgers(number uint32) []*groupclient.Ledger {
+	return slices.DeleteFunc(slices.Clone(s.groups.Ledgers), func(ledger *groupclient.Ledger) bool {
+		return ledger.Number == number || ledger.CheckVersion(machine.VersionVaults).GetCode() == apierror.InvalidArgument
+	})
+}
+
+// checkVaultUnbound refuses a vault that backs another ledger than that with number, because both would credit its deposits.
+func (s *Service) checkVaultUnbound(ctx context.Context, number uint32, isVault func(vaultID string) bool) *pb.Error {
+	for _, ledger := range s.listOtherVaultLedgers(number) {
 		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{}}})
 		switch {
 		case err.GetCode() == apierror.NotFound:
 		case err != nil:
 			return err
-		case result.Backing.Vault.Id == request.Vault.GetId():
-			return pb.NewError(apierror.InvalidArgument, "vault=%q already backs ledger=%d", request.Vault.GetId(), index+1)
+		case isVault(result.Backing.Vault.Id):
+			return pb.NewError(apierror.InvalidArgument, "vault=%q already backs ledger=%d", result.Backing.Vault.Id, ledger.Number)
 		}
 	}
 	return nil

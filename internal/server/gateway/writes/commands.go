@@ -71,12 +71,8 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 	if err := s.groups.CheckWritable(routed.ledger); err != nil {
 		return routed, err
 	}
-	if amendment := routed.command.GetAmend(); amendment != nil && client.AuthorizeMethod("PayObligation") != nil {
-		versionError := s.groups.Ledgers[routed.ledger-1].CheckVersion(machine.VersionObligationExtensions)
-		if versionError.GetRetryable() {
-			return routed, versionError
-		}
-		amendment.LacksFundsPermission = versionError == nil
+	if err := s.markMissingFundsPermission(client, &routed); err != nil {
+		return routed, err
 	}
 	if routed.minVersion != 0 {
 		if err := s.groups.Ledgers[routed.ledger-1].CheckVersion(routed.minVersion); err != nil {
@@ -84,6 +80,27 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 		}
 	}
 	return routed, s.groups.CheckCurrency(routed.ledger, routed.currency)
+}
+
+// markMissingFundsPermission marks a write that would pay an urgent debt, because only the ledger knows which debts are urgent.
+func (s *Service) markMissingFundsPermission(client *access.Caller, routed *routedCommand) *pb.Error {
+	var isLacking *bool
+	var minVersion uint8
+	switch amendment, hold := routed.command.GetAmend(), routed.command.GetHoldObligation(); {
+	case amendment != nil:
+		isLacking, minVersion = &amendment.LacksFundsPermission, machine.VersionObligationExtensions
+	// A creditor's release spends none of its own funds.
+	case hold != nil && !hold.Held && (hold.Party == hold.Debtor || client.IsOperator()):
+		isLacking, minVersion = &hold.LacksFundsPermission, machine.VersionGuardTable
+	}
+	if isLacking == nil || client.AuthorizeMethod("PayObligation") == nil {
+		return nil
+	}
+	versionError := s.groups.Ledgers[routed.ledger-1].CheckVersion(minVersion)
+	if *isLacking = versionError == nil; versionError.GetRetryable() {
+		return versionError
+	}
+	return nil
 }
 
 func routePost(client *access.Caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {

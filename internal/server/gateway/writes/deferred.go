@@ -21,12 +21,12 @@ import (
 // maxDeferredWrites is the number of deferred writes at which the gateway stops reading from their stream.
 const maxDeferredWrites = 50_000
 
-// deferredWrite is a write with a name that the gateway has not cached as a member's.
+// deferredWrite is a write with a name that the gateway has not cached as a member's, or one for checkApprovals.
 type deferredWrite struct {
 	routedCommand
 	index      uint64
 	references [2]members.Reference
-	// rejection is set by checkDeposits or checkRemovedParties.
+	// rejection is set by checkDeposits, checkRemovedParties or checkApprovals.
 	rejection *pb.Error
 	// earlyErrors has the result of each of references that checkEarlyReferences has resolved and cleared.
 	earlyErrors [2]*pb.Error
@@ -49,14 +49,15 @@ func getMemberReferences(client *access.Caller, write *routedCommand) (reference
 		references[0] = members.Reference{Field: "party", Name: trade.Party, MayRegister: !isOperator}
 		references[1] = members.Reference{Field: "counterparty", Name: trade.Counterparty}
 	case transfer.GetPayer() == swap.Issuer:
-		references[0] = members.Reference{
-			Field: "participant", Name: transfer.Payee, MayRegister: true,
-			RequestKey: fmt.Sprintf("%d/%s", write.ledger, transfer.RequestId),
-		}
+		references[0] = newDepositReference(write.ledger, transfer.Payee, transfer.RequestId)
 	case transfer != nil && transfer.Payee != swap.Issuer:
 		references[0] = members.Reference{Field: "payee", Name: transfer.Payee, NeedsAccount: true}
 	}
 	return references
+}
+
+func newDepositReference(ledger uint32, payee, requestID string) members.Reference {
+	return members.Reference{Field: "participant", Name: payee, MayRegister: true, RequestKey: fmt.Sprintf("%d/%s", ledger, requestID)}
 }
 
 func listReferences(writes []deferredWrite) []members.Reference {
@@ -72,6 +73,7 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *itemstream
 	if len(p.deferred) == 0 {
 		return
 	}
+	p.checkApprovals(ctx)
 	p.checkDeposits(ctx)
 	p.checkRemovedParties(ctx)
 	var order additionOrder

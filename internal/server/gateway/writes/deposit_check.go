@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -28,18 +29,30 @@ func (p *writePlan) checkDeposits(ctx context.Context) {
 		}
 	}
 	concurrent.MapItems(service.groups.Ledgers, func(ledger *groupclient.Ledger) struct{} {
-		checkDeposits(ctx, ledger, &queries[ledger.Number-1], newMembers[ledger.Number-1])
+		service.checkDeposits(ctx, ledger, &queries[ledger.Number-1], newMembers[ledger.Number-1])
 		return struct{}{}
 	})
 }
 
 // checkDeposits updates writes, which is keyed by the index in query.
-func checkDeposits(ctx context.Context, l *groupclient.Ledger, query *pb.DepositsQuery, writes map[int]*deferredWrite) {
+func (s *Service) checkDeposits(ctx context.Context, l *groupclient.Ledger, query *pb.DepositsQuery, writes map[int]*deferredWrite) {
 	if len(writes) == 0 {
 		return
 	}
 	results := l.RunChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}}, len(query.Deposits))
+	var pendingWrites []*deferredWrite
+	var references []members.Reference
 	for index, write := range writes {
-		write.applyCheck(results[index])
+		if results[index].Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
+			pendingWrites, references = append(pendingWrites, write), append(references, write.references[0])
+		} else {
+			write.applyCheck(results[index])
+		}
+	}
+	// Only its approval adds the member, so such a deposit must await one also if the threshold has risen meanwhile.
+	checkMember := s.members.PreviewMembers(ctx, references)
+	for _, write := range pendingWrites {
+		write.rejection, write.command.NeedsApproval = checkMember(write.references[0]), true
+		clear(write.references[:])
 	}
 }

@@ -142,7 +142,7 @@ type writePlan struct {
 	usage *quota.Usage
 	// parts is indexed by ledger - 1.
 	parts []writePart
-	// deferred holds the writes that wait for the member registry.
+	// deferred holds the writes that wait for the member registry, or for checkApprovals.
 	deferred []deferredWrite
 	// isOrdered makes every write after a deferred one wait too, and lets none overtake a retryable error.
 	isOrdered bool
@@ -195,7 +195,7 @@ func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
 		return err
 	}
 	references := getMemberReferences(p.client, &routed)
-	if (p.isOrdered && len(p.deferred) > 0) ||
+	if (p.isOrdered && len(p.deferred) > 0) || p.needsApprovalCheck(&routed) ||
 		!p.service.members.Cache.HasNames(references[0].Name, references[1].Name) {
 		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
 	} else {

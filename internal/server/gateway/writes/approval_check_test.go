@@ -1,0 +1,113 @@
+package writes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const codeApprovalPending = pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING
+
+// approvalFixture has a threshold of 100 on ledgers 2 and 3.
+type approvalFixture struct {
+	*apitest.Fixture
+	t        *testing.T
+	approver *client.Client
+}
+
+func startApprovalFixture(t *testing.T) *approvalFixture {
+	f := &approvalFixture{Fixture: apitest.StartFixture(t, apitest.SingleProcessGroups...), t: t}
+	for _, ledger := range []uint32{2, 3} {
+		request := &pb.SetApprovalThresholdRequest{Ledger: ledger, Amount: 100, RequestId: "threshold"}
+		require.NoError(t, apitest.GetError(f.Operator.SetApprovalThreshold(t.Context(), request)))
+	}
+	token, _, err := f.IssueToken(auth.ScopeOperator, "approver", time.Hour)
+	require.NoError(t, err)
+	f.approver = f.Operator.WithToken(token)
+	return f
+}
+
+// decideAll decides every pending write.
+func (f *approvalFixture) decideAll(state pb.ApprovalState) {
+	f.t.Helper()
+	for approval, err := range f.Operator.IterateApprovals(f.t.Context(), &pb.ListApprovalsRequest{}) {
+		require.NoError(f.t, err)
+		request := &pb.DecideApprovalRequest{Ledger: approval.Ledger, Id: approval.Id, State: state, RequestId: approval.Id}
+		require.NoError(f.t, apitest.GetError(f.approver.DecideApproval(f.t.Context(), request)))
+	}
+}
+
+func TestThresholdOfATradesSecondLedgerApplies(t *testing.T) {
+	t.Parallel()
+	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)
+	f.AddMembers(t, "alice", "bob")
+	post := &pb.PostTradeRequest{Id: "fx", Party: "alice", Counterparty: "bob", PayLedger: 2, PayAmount: 9000, ReceiveLedger: 1, ReceiveAmount: 1}
+	apitest.ExpectError(t, apitest.GetError(f.Operator.PostTrade(ctx, post)), codeApprovalPending)
+	f.decideAll(pb.ApprovalApproved)
+	result, err := f.Operator.PostTrade(ctx, post)
+	expectDuplicate(t, result, err)
+	cancellation := &pb.CancelTradeRequest{Key: &pb.TradeKey{Ledger: 1, Party: "alice", Counterparty: "bob", Id: "fx"}, RequestId: "cancel"}
+	apitest.ExpectError(t, apitest.GetError(f.Operator.CancelTrade(ctx, cancellation)), codeApprovalPending)
+	f.decideAll(pb.ApprovalApproved)
+	result, err = f.Operator.CancelTrade(ctx, cancellation)
+	expectDuplicate(t, result, err)
+}
+
+func TestOnlyTheApprovalOfADepositAddsItsMember(t *testing.T) {
+	t.Parallel()
+	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)
+	for _, step := range []struct {
+		name  string
+		state pb.ApprovalState
+	}{{"ACME", pb.ApprovalRejected}, {"Acme", pb.ApprovalApproved}} {
+		deposit := &pb.FundsRequest{Ledger: 2, Participant: step.name, Amount: 500, RequestId: step.name}
+		apitest.ExpectError(t, apitest.GetError(f.Operator.Deposit(ctx, deposit)), codeApprovalPending)
+		f.decideAll(step.state)
+		if isMember := f.IsMember(t, step.name); isMember != (step.state == pb.ApprovalApproved) {
+			t.Fatalf("name=%s has is_member=%t after state=%s", step.name, isMember, step.state)
+		}
+	}
+	lookalike := &pb.FundsRequest{Ledger: 2, Participant: "acme", Amount: 500, RequestId: "lookalike"}
+	apitest.ExpectError(t, apitest.GetError(f.Operator.Deposit(ctx, lookalike)), apierror.InvalidArgument, "Acme")
+}
+
+func TestVaultWhoseBindingIsPendingBacksNoOtherLedger(t *testing.T) {
+	t.Parallel()
+	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)
+	vault := &pb.Vault{Id: "v", Attestors: []string{"a", "b", "c"}, AddressPattern: "0x.*", MinPayout: 1}
+	bindVault := func(ledger uint32) error {
+		return apitest.GetError(f.Operator.BindVault(ctx, &pb.BindVaultRequest{Ledger: ledger, Vault: vault, RequestId: "bind"}))
+	}
+	apitest.ExpectError(t, bindVault(2), codeApprovalPending)
+	apitest.ExpectError(t, bindVault(3), apierror.InvalidArgument, "awaits its approval")
+	apitest.ExpectError(t, bindVault(1), apierror.InvalidArgument, "awaits its approval")
+	f.decideAll(pb.ApprovalApproved)
+	apitest.ExpectError(t, bindVault(3), apierror.InvalidArgument, "already backs ledger=2")
+}
+
+func TestTokenWithoutFundsTriggersNoPayment(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
+	f.AddMembers(t, "alice", "bob")
+	urgent := apitest.NewPost(1, "alice", "margin", "bob", 5)
+	urgent.GetPost().Urgent = true
+	f.ApplyWrites(t, urgent)
+	for party, expectedCode := range map[string]pb.ErrorCode{"alice": apierror.PermissionDenied, "bob": pb.ErrorCode_ERROR_CODE_UNSPECIFIED} {
+		request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: party, Permissions: []string{"read", "post"}}
+		trader := f.Operator.WithToken(f.IssueThroughGateway(t, request).Token)
+		hold := &pb.HoldObligationRequest{Ledger: 1, Debtor: "alice", Id: "margin", RequestId: "hold"}
+		require.NoError(t, apitest.GetError(trader.HoldObligation(ctx, hold)))
+		hold.Release, hold.RequestId = true, "release"
+		if err := apitest.GetError(trader.HoldObligation(ctx, hold)); client.GetError(err).GetCode() != expectedCode {
+			t.Errorf("the release by party=%s has error=%v, expected %s", party, err, expectedCode)
+		}
+		revocation := &pb.CancelTradeRequest{Key: &pb.TradeKey{Ledger: 1, Counterparty: "carol", Id: "fx"}, RequestId: "revoke", Revoke: true}
+		apitest.ExpectError(t, apitest.GetError(trader.CancelTrade(ctx, revocation)), apierror.PermissionDenied)
+	}
+}
