@@ -128,3 +128,22 @@ func MayChange(book Book) bool {
 	}
 	return false
 }
+
+// ClearPositions leaves the accounts of swaps in flight without spare cash and shortfalls, so that no plan repeats those.
+func ClearPositions(book Book, swaps []*pb.CycleSubmission) {
+	for ledger, source := range book {
+		names := map[string]bool{}
+		for _, submission := range swaps {
+			for _, leg := range submission.Legs {
+				if leg.Ledger == ledger {
+					names[leg.Payer], names[leg.Payee] = true, true
+				}
+			}
+		}
+		for _, position := range source.Positions {
+			if names[position.Participant] {
+				position.Funds, position.Payable = 0, 0
+			}
+		}
+	}
+}

@@ -218,3 +218,15 @@ func TestPlanWithManyProviders(t *testing.T) {
 		t.Fatalf("the plan has %d swaps, expected %d", len(swaps), memberCount)
 	}
 }
+
+func TestSwapInFlightIsNotPlannedAgain(t *testing.T) {
+	t.Parallel()
+	book := newBook(2, 1000)
+	addNeed(book, "alice", 1, 2, 10)
+	inFlight := moves.PlanDayMoves(book)
+	addNeed(book, "bob", 1, 2, 5)
+	moves.ClearPositions(book, inFlight)
+	if actual := describeSwaps(moves.PlanDayMoves(book)); !slices.Equal(actual, []string{"5 bank@2 bob@1"}) {
+		t.Errorf("swaps=%q, expected only that of bob", actual)
+	}
+}

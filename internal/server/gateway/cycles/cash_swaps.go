@@ -33,6 +33,11 @@ func DecodeCycle(result *pb.SubmitResult) *pb.Cycle {
 	return cycle
 }
 
+// LacksShard reports whether the answer to a swap, which is cycle or err, shows that this gateway does not reach its shard.
+func LacksShard(cycle *pb.Cycle, err *pb.Error) bool {
+	return cycle.GetIsDerived() || err.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+}
+
 // RedactCycle removes what caller, a party of cycle, may not see.
 func RedactCycle(caller *access.Caller, cycle *pb.Cycle) { redactCycle(caller, cycle) }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/actions"
 	"github.com/cervane/cervane/internal/server/gateway/cycles"
+	"github.com/cervane/cervane/internal/server/gateway/joblease"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -37,6 +38,10 @@ type Service struct {
 	quotas  *quota.Table
 	logger  *slog.Logger
 
+	jobReader joblease.Reader
+	// closeMovers is keyed by currency.
+	closeMovers map[string]*closeMover
+
 	outcomes  *prometheus.CounterVec
 	available *prometheus.GaugeVec
 }
@@ -49,6 +54,7 @@ func NewService(
 	factory := promauto.With(registerer)
 	return &Service{
 		name: name, groups: groups, cycles: cycleService, members: directory, actions: actionService, quotas: quotas, logger: logger,
+		closeMovers: map[string]*closeMover{},
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "moves_total", Help: "Swaps that move cash, by cause (request, automatic or close) and outcome.",
 		}, []string{"cause", "status"}),
@@ -179,17 +185,18 @@ func (s *Service) submitRequestedMove(ctx context.Context, submissionID string, 
 	}
 }
 
+// liquidityReader is groupclient.Ledger.ReadLiquidity, or a variant of it.
+type liquidityReader func(ledger *groupclient.Ledger) (*pb.LedgerQueryResult, *pb.Error)
+
 // readBook returns the answers of those of ledgers that give one, and an error or nil for each.
-func readBook(
-	ctx context.Context, ledgers []*groupclient.Ledger, buildQuery func(ledger uint32) *pb.LiquidityQuery,
-) (book moves.Book, errs []*pb.Error) {
+func readBook(ledgers []*groupclient.Ledger, readLiquidity liquidityReader) (book moves.Book, errs []*pb.Error) {
 	type answer struct {
 		result *pb.LedgerQueryResult
 		err    *pb.Error
 	}
 	book = moves.Book{}
 	for index, read := range concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) (read answer) {
-		read.result, read.err = ledger.ReadLiquidity(ctx, buildQuery(ledger.Number))
+		read.result, read.err = readLiquidity(ledger)
 		return read
 	}) {
 		if errs = append(errs, read.err); read.err == nil {
@@ -199,7 +206,20 @@ func readBook(
 	return book, errs
 }
 
-// readSummaries is readBook without the positions.
+func buildSummaryQuery(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} }
+
+// readSummaries is readBook for a client's call, without the positions.
 func readSummaries(ctx context.Context, ledgers []*groupclient.Ledger) (moves.Book, []*pb.Error) {
-	return readBook(ctx, ledgers, func(uint32) *pb.LiquidityQuery { return &pb.LiquidityQuery{} })
+	return readBook(ledgers, func(ledger *groupclient.Ledger) (*pb.LedgerQueryResult, *pb.Error) {
+		return ledger.ReadLiquidity(ctx, buildSummaryQuery(ledger.Number))
+	})
+}
+
+// readJobBook is readBook for the automatic moves, which do not wait again for a ledger that is down.
+func (s *Service) readJobBook(
+	ctx context.Context, ledgers []*groupclient.Ledger, buildQuery func(ledger uint32) *pb.LiquidityQuery,
+) (moves.Book, []*pb.Error) {
+	return readBook(ledgers, func(ledger *groupclient.Ledger) (*pb.LedgerQueryResult, *pb.Error) {
+		return s.jobReader.ReadLiquidity(ctx, ledger, buildQuery(ledger.Number))
+	})
 }

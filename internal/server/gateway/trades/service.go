@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/cycles"
+	"github.com/cervane/cervane/internal/server/gateway/joblease"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -25,6 +26,7 @@ type Service struct {
 	pageTokens *paging.TokenCodec
 	// settlers is indexed like groups.Ledgers.
 	settlers []*settler
+	reader   joblease.Reader
 
 	outcomes   *prometheus.CounterVec
 	openTrades *prometheus.GaugeVec

@@ -25,11 +25,13 @@ import (
 
 const (
 	sweepInterval = 500 * time.Millisecond
-	// After a long sweep, the next one waits sweepIdleFactor times as long.
-	sweepIdleFactor = 4
+	// After a long sweep, the next one waits sweepIdleFactor times as long, up to maxSweepInterval.
+	sweepIdleFactor, maxSweepInterval = 4, 5 * time.Second
+	// capacityInterval separates the checks of a page that waits for the swaps in flight.
+	capacityInterval = 20 * time.Millisecond
 	// sweepDelayMS leaves a newly matched trade to the gateway that has posted it.
 	sweepDelayMS = 1000
-	// maxQueuedTrades and maxTradesInFlight bound one ledger's memory (S10). A sweep finds the further trades.
+	// maxQueuedTrades and maxTradesInFlight bound one ledger's memory (S10). A sweep finds the trades that are not queued.
 	maxQueuedTrades, maxTradesInFlight = 20_000, 20_000
 	// sweepPageSize trades are read and planned together.
 	sweepPageSize = 5000
@@ -47,12 +49,15 @@ type settler struct {
 	mutex sync.Mutex
 	// inFlight has the sequence of each trade with a swap of this gateway.
 	inFlight map[uint64]bool
+	// lacksShard is true if a swap has ended without its shard since the previous sweep.
+	lacksShard bool
 }
 
 type tradeQueue struct {
-	// trades is guarded by settler.mutex.
-	trades []*pb.Trade
-	added  chan struct{}
+	// trades and inFlightCount are guarded by settler.mutex.
+	trades        []*pb.Trade
+	inFlightCount int
+	added         chan struct{}
 }
 
 func newSettler(service *Service, ledger *groupclient.Ledger) *settler {
@@ -105,12 +110,16 @@ func (s *settler) settleQueue(ctx context.Context, queue *tradeQueue) {
 		trades := queue.trades
 		queue.trades = nil
 		s.mutex.Unlock()
-		s.submitFundedSlices(ctx, trades, fundsBook{})
+		for page := range slices.Chunk(trades, sweepPageSize) {
+			if s.waitForCapacity(ctx, len(page)) {
+				s.submitFundedSlices(ctx, page, fundsBook{})
+			}
+		}
 	}
 }
 
 func (s *settler) sweepPeriodically(ctx context.Context) {
-	lease, label := joblease.Lease{Job: "trades", Holder: s.service.name}, strconv.Itoa(int(s.ledger.Number))
+	lease, label := &joblease.Lease{Job: "trades", Holder: s.service.name}, strconv.Itoa(int(s.ledger.Number))
 	// After an error, the next sweep tries again.
 	for interval := sweepInterval; wait.SleepUnlessDone(ctx, interval); {
 		interval = wait.GetDelayToMultiple(2 * sweepInterval)
@@ -121,29 +130,68 @@ func (s *settler) sweepPeriodically(ctx context.Context) {
 		s.service.openTrades.WithLabelValues(label, "UNMATCHED").Set(float64(summary.Liquidity.UnmatchedTradeCount))
 		s.service.openTrades.WithLabelValues(label, "MATCHED").Set(float64(summary.Liquidity.MatchedTradeCount))
 		if summary.Liquidity.MatchedTradeCount > 0 && summary.Liquidity.AcceptsLegs {
-			_, _ = lease.RunJob(ctx, s.ledger, func() *pb.Error {
-				var readDuration time.Duration
-				readDuration, err = s.sweepTrades(ctx, summary.TimeMs-sweepDelayMS)
-				interval = max(sweepInterval, sweepIdleFactor*readDuration)
-				return err
+			lease.RunJob(ctx, []*groupclient.Ledger{s.ledger}, func() (isImpeded bool) {
+				readDuration, lacksLedger := s.sweepTrades(ctx, summary.TimeMs-sweepDelayMS)
+				interval = min(max(sweepInterval, sweepIdleFactor*readDuration), maxSweepInterval)
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				isImpeded, s.lacksShard = s.lacksShard || lacksLedger, false
+				return isImpeded
 			})
 		}
 	}
 }
 
-// sweepTrades funds the oldest trades first. It returns the time that the ledger took to list them.
-func (s *settler) sweepTrades(ctx context.Context, matchedBeforeMS int64) (readDuration time.Duration, _ *pb.Error) {
+// sweepTrades funds the oldest trades first. It returns the time that the ledger took to list them, and whether the
+// other ledger of one is silent.
+func (s *settler) sweepTrades(ctx context.Context, matchedBeforeMS int64) (readDuration time.Duration, lacksLedger bool) {
 	query, funds := &pb.TradesQuery{ReadyBeforeMs: matchedBeforeMS, Limit: sweepPageSize}, fundsBook{}
-	for hasMore := true; hasMore; hasMore = len(query.PageToken) > 0 {
+	for hasMore := true; hasMore && s.waitForCapacity(ctx, sweepPageSize); hasMore = len(query.PageToken) > 0 {
 		startedAt := time.Now()
 		page, err := s.ledger.ExecuteQuery(ctx, newTradesQuery(query))
 		if err != nil {
-			return 0, err
+			break
 		}
 		readDuration, query.PageToken = readDuration+time.Since(startedAt), page.NextPageToken
 		s.submitFundedSlices(ctx, page.Trades, funds)
 	}
-	return readDuration, nil
+	for ledger := range funds {
+		lacksLedger = lacksLedger || s.service.reader.IsSilent(s.service.groups.Ledgers[ledger-1])
+	}
+	return readDuration, lacksLedger
+}
+
+// waitForCapacity returns true once count more swaps may be in flight, and false if they would wait for a shard that is down.
+func (s *settler) waitForCapacity(ctx context.Context, count int) bool {
+	for probedAt := time.Now(); ; {
+		inFlightCount, ledgers, lacksShard := s.countInFlight()
+		if inFlightCount+count <= maxTradesInFlight {
+			return true
+		}
+		if lacksShard || !wait.SleepUnlessDone(ctx, capacityInterval) {
+			return false
+		}
+		if time.Since(probedAt) > groupclient.ProbeTimeout {
+			concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) bool {
+				s.service.reader.ProbeLedger(ctx, ledger)
+				return true
+			})
+			probedAt = time.Now()
+		}
+	}
+}
+
+// countInFlight returns the number of swaps in flight, and their second ledgers. It omits those with a silent one, which
+// may stay in doubt for its whole outage.
+func (s *settler) countInFlight() (count int, ledgers []*groupclient.Ledger, lacksShard bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, ledger := range s.service.groups.Ledgers {
+		if pairCount := s.matched[index].inFlightCount; pairCount > 0 && !s.service.reader.IsSilent(ledger) {
+			count, ledgers = count+pairCount, append(ledgers, ledger)
+		}
+	}
+	return count, ledgers, s.lacksShard
 }
 
 // fundsBook has, by ledger and participant, the funds that no swap has been planned for. A suspended account has -1.
@@ -167,7 +215,7 @@ func (s *settler) readFunds(ctx context.Context, trades []*pb.Trade, funds funds
 	}
 	ledgers := slices.Collect(maps.Keys(missing))
 	for index, answer := range concurrent.MapItems(ledgers, func(ledger uint32) *pb.LiquidityResult {
-		result, _ := s.service.groups.Ledgers[ledger-1].ReadLiquidity(ctx, &pb.LiquidityQuery{Participants: missing[ledger]})
+		result, _ := s.service.reader.ReadLiquidity(ctx, s.service.groups.Ledgers[ledger-1], &pb.LiquidityQuery{Participants: missing[ledger]})
 		return result.GetLiquidity()
 	}) {
 		ledger := ledgers[index]
@@ -189,27 +237,30 @@ func (s *settler) readFunds(ctx context.Context, trades []*pb.Trade, funds funds
 func (s *settler) submitFundedSlices(ctx context.Context, trades []*pb.Trade, funds fundsBook) {
 	s.readFunds(ctx, trades, funds)
 	var swaps []*pb.CycleSubmission
-	var sequences []uint64
+	var submitted []*pb.Trade
 	s.mutex.Lock()
 	for _, trade := range trades {
 		first, second := trade.First, trade.Second
 		firstFunds, secondFunds := funds[first.Ledger], funds[second.Ledger]
 		toSlice := swap.FindFundedSlice(trade, firstFunds[first.Payer], secondFunds[second.Payer])
 		if toSlice == trade.SettledSliceCount || min(firstFunds[second.Payer], secondFunds[first.Payer]) < 0 ||
-			s.inFlight[trade.Sequence] || len(s.inFlight) >= maxTradesInFlight {
+			s.inFlight[trade.Sequence] {
 			continue
 		}
 		firstFunds[first.Payer] -= swap.GetSliceAmount(trade, first, toSlice)
 		secondFunds[second.Payer] -= swap.GetSliceAmount(trade, second, toSlice)
-		s.inFlight[trade.Sequence], sequences = true, append(sequences, trade.Sequence)
+		s.inFlight[trade.Sequence], submitted = true, append(submitted, trade)
+		s.matched[second.Ledger-1].inFlightCount++
 		swaps = append(swaps, swap.BuildTradeSwap(s.idPrefix+strconv.FormatUint(s.swapCount.Add(1), 10), trade, toSlice))
 	}
 	s.mutex.Unlock()
 	s.service.cycles.SubmitCashSwaps(nil, swaps, func(result *pb.SubmitResult) {
-		status := cycles.DecodeCycle(result).GetStatus()
-		s.service.outcomes.WithLabelValues(strings.TrimPrefix(status.String(), "CYCLE_STATUS_")).Inc()
+		cycle, trade := cycles.DecodeCycle(result), submitted[result.Index]
+		s.service.outcomes.WithLabelValues(strings.TrimPrefix(cycle.GetStatus().String(), "CYCLE_STATUS_")).Inc()
 		s.mutex.Lock()
-		delete(s.inFlight, sequences[result.Index])
+		delete(s.inFlight, trade.Sequence)
+		s.matched[trade.Second.Ledger-1].inFlightCount--
+		s.lacksShard = s.lacksShard || cycles.LacksShard(cycle, result.Error)
 		s.mutex.Unlock()
 	})
 }

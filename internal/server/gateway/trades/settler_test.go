@@ -1,8 +1,13 @@
 package trades
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/grouptest"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,5 +19,26 @@ func TestTradeWithAnAddedLedgerIsLeftToOtherGateways(t *testing.T) {
 	service.SettleMatchedTrade(&pb.Trade{State: pb.TradeMatched, First: &pb.TradeSide{Ledger: 1}, Second: &pb.TradeSide{Ledger: 2}}, 0)
 	if queued := owner.matched[0].trades; len(queued) > 0 {
 		t.Errorf("queued=%v, expected no trade", queued)
+	}
+}
+
+func TestFullSettlerWaitsOnlyForLedgersThatAnswer(t *testing.T) {
+	t.Parallel()
+	const answerDelay = time.Minute
+	for roundTrip, expectsWait := range map[time.Duration]bool{time.Millisecond: true, time.Hour: false} {
+		require.NoError(t, grouptest.RunWithLedger(t, grouptest.SlowLink{RoundTrip: roundTrip}, func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
+			// The time is virtual.
+			owner, startedAt := newSettler(&Service{groups: groups}, groups.Ledgers[0]), time.Now()
+			owner.matched[0].inFlightCount = maxTradesInFlight
+			defer time.AfterFunc(answerDelay, func() {
+				owner.mutex.Lock()
+				defer owner.mutex.Unlock()
+				owner.matched[0].inFlightCount--
+			}).Stop()
+			if hasCapacity := owner.waitForCapacity(ctx, 1); !hasCapacity || time.Since(startedAt) >= answerDelay != expectsWait {
+				t.Errorf("round_trip=%s gives has_capacity=%t after %s, expected true and waits=%t", roundTrip, hasCapacity, time.Since(startedAt), expectsWait)
+			}
+			return nil
+		}))
 	}
 }
