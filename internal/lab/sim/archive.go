@@ -48,7 +48,7 @@ func (a *archiveProcess) startIncarnation() {
 		Now: func() time.Time { return time.Unix(0, int64(w.getWallTime())) },
 	})
 	w.requireNoError(err)
-	a.isUp, a.store, a.archive = true, store, logarchive.New(store, w.random.Uint64())
+	a.isUp, a.store, a.archive = true, store, logarchive.New(store, 1, w.random.Uint64())
 }
 
 // handleRequest responds after a synchronization, which a crash may precede.

@@ -30,6 +30,7 @@ var ErrStopped = errors.New("log archive is stopping")
 // Archive is one run of a log archive's process. It is safe for concurrent use.
 type Archive struct {
 	store       *archivestore.Store
+	id          uint32
 	incarnation uint64
 
 	mutex     sync.Mutex
@@ -52,9 +53,9 @@ type session struct {
 	leasedIndex uint64
 }
 
-// New takes a store that has just been opened. incarnation is random.
-func New(store *archivestore.Store, incarnation uint64) *Archive {
-	return &Archive{store: store, incarnation: incarnation, sessions: map[string]*session{}}
+// New takes a store that has just been opened. id is the pb.ArchiveLeaseToken.archive_id, and incarnation is random.
+func New(store *archivestore.Store, id uint32, incarnation uint64) *Archive {
+	return &Archive{store: store, id: id, incarnation: incarnation, sessions: map[string]*session{}}
 }
 
 // HandleRequest takes a request from a replica of group, which arrived before the monotonic time now. The caller
@@ -92,7 +93,7 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 	response.Committed, response.IsAttached = getCommittedPosition(state), leader.leasedIndex != 0
 	response.IsComplete, response.NeedsSnapshot, response.SnapshotIndex = state.IsComplete, state.NeedsSnapshot, state.SnapshotIndex
 	response.MinSnapshotIndex, response.IsDamaged = state.MinSnapshotIndex, state.IsDamaged
-	response.LeaseToken = &pb.ArchiveLeaseToken{Incarnation: a.incarnation, IssuedAtNs: int64(now)}
+	response.LeaseToken = &pb.ArchiveLeaseToken{Incarnation: a.incarnation, IssuedAtNs: int64(now), ArchiveId: a.id}
 	return response, nil
 }
 

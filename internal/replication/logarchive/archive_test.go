@@ -20,7 +20,7 @@ func startArchive(t *testing.T) (*Archive, *pb.ArchiveResponse) {
 	store, err := archivestore.Open(archivestore.Options{FS: vfs.NewMem(), Directory: "archive", Now: time.Now})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	archive := New(store, 7)
+	archive := New(store, 1, 7)
 	sendRequest(t, archive, 0, &pb.ArchiveRequest{Term: 2})
 	first := buildAppend(2, 1, "a", "b")
 	first.ChainStart = &pb.ArchiveChainStart{Base: &pb.ArchivePosition{}}

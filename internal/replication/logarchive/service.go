@@ -22,7 +22,8 @@ import (
 const (
 	// stopTimeout bounds the wait for the leaders to learn of a stop.
 	stopTimeout = 250 * time.Millisecond
-	// commitReportInterval is the least time between two calls of OnCommitted for one stream.
+	// commitReportInterval separates two calls of OnCommitted for one stream, in the group's time or, while that stands
+	// still, in the archive's.
 	commitReportInterval = 100 * time.Millisecond
 	leasePollInterval    = 5 * time.Millisecond
 )
@@ -32,6 +33,8 @@ var errStatusStopped = status.Error(codes.Unavailable, ErrStopped.Error())
 // ServiceConfig connects a Service to its process.
 type ServiceConfig struct {
 	Store *archivestore.Store
+	// ID is the pb.ArchiveLeaseToken.archive_id.
+	ID uint32
 	// Clock is the source of the store's times.
 	Clock *Clock
 	// IdentifyGroup authenticates the sender of an RPC, and fails with a gRPC status unless it is a replica.
@@ -58,7 +61,7 @@ type Service struct {
 
 // NewService takes a store that has just been opened.
 func NewService(config ServiceConfig) *Service {
-	return &Service{config: config, archive: New(config.Store, rand.Uint64()), startTime: time.Now(), stopped: make(chan struct{})}
+	return &Service{config: config, archive: New(config.Store, config.ID, rand.Uint64()), startTime: time.Now(), stopped: make(chan struct{})}
 }
 
 // RevokeLeases starts a graceful stop, so that no group waits for the end of its lease.
@@ -115,6 +118,17 @@ type pendingResponse struct {
 	committed core.CommitBound
 }
 
+// commitReport describes a call of OnCommitted.
+type commitReport struct {
+	timeMS int64
+	sentAt time.Time
+}
+
+func (r commitReport) isSupersededBy(committed core.CommitBound) bool {
+	return committed.TimeMS >= r.timeMS+commitReportInterval.Milliseconds() ||
+		committed.TimeMS != 0 && time.Since(r.sentAt) >= commitReportInterval
+}
+
 // Append implements the log archive service. It receives requests while the store synchronizes earlier ones.
 func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 	return s.serveCall(stream.Context(), func(group string) error {
@@ -123,7 +137,7 @@ func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 		var pending atomic.Pointer[pendingResponse]
 		signal, receiveErr := make(chan struct{}, 1), make(chan error, 1)
 		go func() { receiveErr <- s.receiveRequests(stream, group, &pending, signal) }()
-		var reportedAt time.Time
+		var reported commitReport
 		for stopped := s.stopped; ; {
 			var err error
 			select {
@@ -132,8 +146,8 @@ func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 				if next == nil {
 					continue
 				}
-				if err = s.sendResponse(stream, next.response); err == nil && next.committed.TimeMS != 0 && time.Since(reportedAt) >= commitReportInterval {
-					reportedAt = time.Now()
+				if err = s.sendResponse(stream, next.response); err == nil && reported.isSupersededBy(next.committed) {
+					reported = commitReport{timeMS: next.committed.TimeMS, sentAt: time.Now()}
 					s.config.OnCommitted(group, next.committed)
 				}
 			case <-stopped:

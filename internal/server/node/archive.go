@@ -26,6 +26,8 @@ const (
 	archiveSnapshotFactor = 2
 	// movedGroupTimeout is the silence after which an archive drops a group that the cluster file assigns to another.
 	movedGroupTimeout = time.Minute
+	// archiveMemberBits of an archive's ID hold its number, and the others its generation.
+	archiveMemberBits = 8
 )
 
 // startArchive runs a log archive. It takes its settings from the cluster file, because it must serve while no group does.
@@ -37,7 +39,8 @@ func startArchive(e *Environment) error {
 		return err
 	}
 	service := logarchive.NewService(logarchive.ServiceConfig{
-		Store: store, Clock: clock, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.ObserveCommit,
+		Store: store, Clock: clock, ID: e.node.Generation<<archiveMemberBits | e.ID.Member,
+		IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.ObserveCommit,
 		OnFailure: func(err error) { e.cancel(fmt.Errorf("log archive: %w", err)) },
 	})
 	pb.RegisterLogArchiveServiceServer(e.Server, service)

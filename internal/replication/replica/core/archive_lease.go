@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
@@ -28,6 +29,8 @@ const (
 // from its append, so its lease ends after the archive's. See journal/decisions/log-archive.md and spec/archive_lease.pml.
 type archiveLease struct {
 	endsAt time.Duration
+	// archiveID is that of the archive that holds the lease, or 0 if it is unknown.
+	archiveID uint32
 	// graceEndsAt gives a new leader the time to obtain its first token.
 	graceEndsAt time.Duration
 	// releaseIndex is the last entry that the archive is known to have, or that has been released without it.
@@ -92,21 +95,37 @@ func carriesCommitIndex(message *raftpb.Message) bool {
 // markEntry makes logEntry renew the lease if a token has arrived since the last entry.
 func (l *archiveLease) markEntry(logEntry *pb.LogEntry) {
 	if l.token != nil {
-		logEntry.RenewsArchiveLease, l.markedToken, l.token = true, l.token, nil
+		logEntry.RenewsArchiveLease, logEntry.LeaseArchiveId = true, l.token.ArchiveId
+		l.markedToken, l.token = l.token, nil
 	}
 }
 
 // observeEntries takes the entries that the replica appends to its log.
 func (l *archiveLease) observeEntries(now time.Duration, entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if findEntryField(entry.GetData(), field.LogEntryRenewsArchiveLease) == nil {
+		archiveID, isMarked := decodeLeaseMark(entry)
+		if !isMarked {
 			continue
 		}
-		l.endsAt = now + ArchiveLeaseDuration
+		l.endsAt, l.archiveID = now+ArchiveLeaseDuration, archiveID
 		if l.markedToken != nil {
 			l.renewals, l.markedToken = append(l.renewals, leaseRenewal{entry.GetIndex(), l.markedToken}), nil
 		}
 	}
+}
+
+func decodeLeaseMark(entry *raftpb.Entry) (archiveID uint32, isMarked bool) {
+	if findEntryField(entry.GetData(), field.LogEntryRenewsArchiveLease) == nil {
+		return 0, false
+	}
+	value, _ := protowire.ConsumeVarint(findEntryField(entry.GetData(), field.LogEntryLeaseArchiveID))
+	return uint32(value), true
+}
+
+// isHeldByAnother reports whether another archive than that of token may count the group as attached. An entry that
+// only the new archive has would then spoil the cuts of the old one.
+func (l *archiveLease) isHeldByAnother(now time.Duration, token *pb.ArchiveLeaseToken) bool {
+	return now < l.endsAt && l.archiveID != 0 && l.archiveID != token.GetArchiveId()
 }
 
 // takeCommittedToken returns the latest token whose entry is at or before index, or nil.
@@ -124,6 +143,7 @@ func (l *archiveLease) isBackingOff(now time.Duration) bool {
 // acceptToken starts to wait for the archive at once, although the archive counts on that only after the renewal.
 func (l *archiveLease) acceptToken(now time.Duration, token *pb.ArchiveLeaseToken) {
 	l.token, l.attachedUntil, l.endsAt = token, now+ArchiveLeaseDuration, now+ArchiveLeaseDuration
+	l.archiveID = token.GetArchiveId()
 }
 
 // countStall adds to the back-off the time for which an attached group has waited too long since waitingSince.

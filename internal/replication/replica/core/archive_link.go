@@ -20,6 +20,8 @@ const (
 	archiveSnapshotInterval = time.Second
 	// maxArchiveBacklogBytes bounds the log that a leader keeps for an archive that is behind or down.
 	maxArchiveBacklogBytes = 256 << 20
+	// maxRenewalDistance bounds the entries that a start reads. Each response of the archive leads to a renewal.
+	maxRenewalDistance = 32
 )
 
 // archiveLink is a leader's replication to the log archive. Like a follower, the archive receives each entry when it is
@@ -69,6 +71,16 @@ func (c *Core) startArchiveLease() {
 	c.lease.releaseIndex = max(c.lease.releaseIndex, c.getCommitIndex())
 	if c.config.HasArchive {
 		c.lease.endsAt = c.now.Monotonic + ArchiveLeaseDuration
+	}
+}
+
+// restoreLeaseHolder finds the last renewal in the log of a replica that starts.
+func (c *Core) restoreLeaseHolder() {
+	for distance := range min(maxRenewalDistance, c.last.index) {
+		var isMarked bool
+		if c.lease.archiveID, isMarked = decodeLeaseMark(c.readStoredEntry(c.last.index - distance)); isMarked {
+			return
+		}
 	}
 }
 
@@ -300,7 +312,7 @@ func (c *Core) acknowledgeArchiveAppends(response *pb.ArchiveResponse) {
 		a.waitingSince = a.inflight[0].sentAt
 	}
 	// Until the archive has stored an entry of this term, its restart would let an earlier leader replace the others.
-	if a.acknowledged.last.term != a.term {
+	if a.acknowledged.last.term != a.term || l.isHeldByAnother(now, response.LeaseToken) {
 		return
 	}
 	l.releaseIndex = max(l.releaseIndex, a.acknowledged.last.index)
@@ -391,7 +403,7 @@ func (c *Core) describeDetachment() string {
 		return "the archive is catching up"
 	case c.lease.isBackingOff(now):
 		return "the archive has stalled repeatedly, and the group backs off"
-	case now < c.lease.attachedUntil && !a.response.IsAttached:
+	case now < c.lease.attachedUntil && !a.response.IsAttached || c.lease.isHeldByAnother(now, a.response.LeaseToken):
 		return "the group is attaching"
 	default:
 		return fmt.Sprintf("the archive has not responded within %s", maxArchiveLatency)

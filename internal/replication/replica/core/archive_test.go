@@ -11,6 +11,7 @@ import (
 
 // testArchive accepts every append. Package logarchive and the simulation test the real one.
 type testArchive struct {
+	id      uint32
 	latency time.Duration
 	// A paused archive delivers its responses when the pause ends.
 	isPaused  bool
@@ -31,7 +32,7 @@ func (a *testArchive) exchangeMessages(now Instant, m *testMember, requests []*p
 		}
 		a.pending = append(a.pending, delayedResponse{m, now.Monotonic + a.latency, &pb.ArchiveResponse{
 			Term: request.Term, Sequence: request.Sequence, IsAppended: request.Entries != nil, IsComplete: true,
-			IsAttached: true, Committed: a.committed, LeaseToken: &pb.ArchiveLeaseToken{IssuedAtNs: int64(now.Monotonic)},
+			IsAttached: true, Committed: a.committed, LeaseToken: &pb.ArchiveLeaseToken{IssuedAtNs: int64(now.Monotonic), ArchiveId: a.id},
 		}})
 	}
 	a.pending = slices.DeleteFunc(a.pending, func(delayed delayedResponse) bool {
@@ -179,6 +180,33 @@ func TestNewLeaderWaitsOnlyForARecentLease(t *testing.T) {
 		if elapsed := g.measureCommand(); elapsed < minimum || elapsed > maximum {
 			t.Errorf("was_attached=%t: the new leader's command took %s, expected %s to %s", wasAttached, elapsed, minimum, maximum)
 		}
+	}
+}
+
+func TestAnotherArchiveReleasesNothingDuringTheLease(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"same leader", "next leader", "restart"} {
+		g := startGroup(t, Config{HasArchive: true, MemberCount: map[string]int{"restart": 1}[change]})
+		g.archive.id = 1
+		g.runFor(2 * time.Second)
+		changedAt := g.now
+		g.archive = &testArchive{id: 2, committed: g.archive.committed}
+		for _, m := range g.members {
+			m.core.ChangeArchive(g.getInstant())
+		}
+		switch leader, _ := g.getRoles(); change {
+		case "next leader":
+			leader.core.Resign(g.getInstant())
+		case "restart":
+			g.startMember(1, leader.disk)
+		}
+		g.runFor(ArchiveLeaseDuration / 2)
+		g.measureCommand()
+		if elapsed, minimum := g.now-changedAt, ArchiveLeaseDuration-2*idleInterval; elapsed < minimum {
+			t.Errorf("%s: a command was applied %s after the change, expected at least %s", change, elapsed, minimum)
+		}
+		g.runFor(time.Second)
+		g.requireAttachment(true)
 	}
 }
 

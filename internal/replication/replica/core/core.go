@@ -202,6 +202,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	}
 	c.pipeline.earliestDueAt = now.Monotonic + c.getCommitDelay()
 	c.startArchiveLease()
+	c.restoreLeaseHolder()
 	c.postponeElection()
 	c.startFence(incarnation)
 	return c, nil
