@@ -169,3 +169,37 @@ func TestFastLedgerGetsABacklogAtItsFullRate(t *testing.T) {
 		t.Errorf("result=%+v, expected %d answers and no congestion limit", result, 2*cycleCount)
 	}
 }
+
+// The agent needs three round trips for the burst, and lock_timeout covers one.
+func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
+	const locksPerRoundTrip, cycleCount = 2_000, 5_000
+	cluster := sim.NewCluster(t)
+	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 2}}
+	cluster.Deposit(cycleCount, hops...)
+	cluster.WithdrawMandate(hops[1])
+	legs := cluster.PostCycle("debt", cycleCount, hops...).Legs
+	legs[0].Allocations[0].Amount, legs[1].Allocations[0].Amount = 1, 1
+	submissions := make([]*pb.CycleSubmission, cycleCount)
+	for index := range submissions {
+		submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 1, Legs: legs}
+	}
+	cluster.Submit(submissions...)
+	for range 4 {
+		cluster.RunFor(2500 * time.Millisecond)
+		var locks []*pb.LedgerCommand
+		for _, submission := range submissions {
+			id := submission.SubmissionId
+			if len(locks) < locksPerRoundTrip && cluster.CountLegs(id, pb.LegReserved) == len(legs) {
+				record := cluster.Shard.GetRecord(id)
+				lock := &pb.LockCommand{Hashlock: record.Terms.Hashlock, LegIndex: uint32(slices.Index(record.Terms.Ledgers, 2)), Payer: "bob"}
+				locks = append(locks, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}})
+			}
+		}
+		cluster.GetLedger(2).Execute(machine.RoleGateway, locks...)
+	}
+	for _, submission := range submissions {
+		if cycle := cluster.Shard.GetCycle(submission.SubmissionId); cycle.Status != settled {
+			t.Fatalf("cycle={%v}, expected SETTLED", cycle)
+		}
+	}
+}

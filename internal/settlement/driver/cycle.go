@@ -30,6 +30,10 @@ type cycle struct {
 	earlierUse *earlierUseQuery
 	// hasEarlierUse is true if a ledger knows the ID from a submission that the shard has lost.
 	hasEarlierUse bool
+	// selfLockingLegs holds the legs that have awaited their payers in any attempt.
+	selfLockingLegs wire.LegSet
+	// lockWindowKeys is nil unless the cycle counts toward those keys of Driver.awaitedLockCounts.
+	lockWindowKeys []uint64
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -108,6 +112,7 @@ func (c *cycle) observeLeg(status *wire.LegStatus) {
 		c.awaitsPayer &^= leg
 		if status.AwaitsPayer && status.State == pb.LegReserved {
 			c.awaitsPayer |= leg
+			c.selfLockingLegs |= leg
 		}
 		// Only a leg that has ended has a reason.
 		c.pollDeadline = (deadline{})

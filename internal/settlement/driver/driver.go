@@ -59,6 +59,8 @@ type Driver struct {
 	// sweepPosition is the index in cycles at which the next tick continues.
 	sweepPosition int
 	takeover      takeover
+	// awaitedLockCounts is keyed by the hash of a payer; see enterLockWindows.
+	awaitedLockCounts map[uint64]int
 
 	// update collects the next proposal if hasUpdate is true. proposals holds the complete ones.
 	update    pb.DriverUpdate
@@ -99,6 +101,8 @@ func New(config Config, initial coordinator.Changes, standby Standby, nowMS int6
 		settingsRetryMS: nowMS,
 		nextRetainMS:    nowMS,
 		lastTickMS:      nowMS - TickIntervalMS,
+
+		awaitedLockCounts: map[uint64]int{},
 	}
 	for ledger := range d.links {
 		d.links[ledger] = link{ledger: uint32(ledger), health: health{isUnavailable: true}}
@@ -137,6 +141,9 @@ func (d *Driver) HandleChanges(changes coordinator.Changes, nowMS int64) {
 
 func (d *Driver) handleRecord(record *coordinator.Record) {
 	tracked := d.slots.Get(record.Slot)
+	if record.Phase != coordinator.PhaseUndecided {
+		d.leaveLockWindows(tracked)
+	}
 	switch {
 	case record.Phase == coordinator.PhaseRetired:
 		d.observeRetirement(tracked)

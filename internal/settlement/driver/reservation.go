@@ -52,6 +52,7 @@ func (d *Driver) advanceUndecided(c *cycle) {
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):
 		// The cycle would otherwise wait while it holds legs out of order (S1).
+	case !d.enterLockWindows(c):
 	case c.isOptimistic() && c.awaitsPayer != 0:
 		// A silent payer must not tie up the escrows that this attempt has locked.
 		d.proposeDecision(c, proposal{kind: proposalSupersede})

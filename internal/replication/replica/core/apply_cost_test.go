@@ -52,3 +52,19 @@ func TestCostlyCommandsOfManyOwnersBuildABoundedBacklog(t *testing.T) {
 		t.Errorf("max_latency=%v, expected at most %v", maxLatency, expectedMaxLatency)
 	}
 }
+
+// Each entry also does a step of earlier work, such as a round of payments.
+func TestCostlyEntriesAreMergedInsteadOfQueued(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, _ := g.getRoles()
+	leader.state.entryTime = 50 * time.Millisecond
+	var maxLatency time.Duration
+	for range 5 * time.Second / testBatchWindow {
+		sentAt := g.now
+		g.requireNoError(leader.core.Submit(g.getInstant(), Command{Done: func([]byte, error) { maxLatency = max(maxLatency, g.now-sentAt) }}))
+		g.runFor(testBatchWindow)
+	}
+	if g.runFor(maxLag); maxLatency > maxLag || len(leader.core.batcher.released) > 1 {
+		t.Errorf("max_latency=%v with %d entries left, expected at most %v and 1", maxLatency, len(leader.core.batcher.released), maxLag)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// maxProposalWait bounds how long sealed batches wait to share a Raft round.
 	maxProposalWait = 100 * time.Millisecond
+	// A lag extends the batch window to lag / lagPerBatchWindow.
+	lagPerBatchWindow = 3
 	// A batch that has reached maxBatchBytes takes no further command.
 	maxBatchBytes = 1 << 20
 
@@ -122,6 +124,15 @@ func (c *Core) getLag() time.Duration {
 
 func (c *Core) getDueAt(b *batch) time.Duration { return b.sealedAt + c.getCommitDelay() }
 
+// getBatchWindow merges entries while the Applier is behind. Each entry can do a step of earlier work, such as a round
+// of payments, so entries at a fixed interval would queue without a bound, however few commands they have.
+func (c *Core) getBatchWindow() time.Duration {
+	if len(c.batcher.released) == 0 {
+		return c.config.BatchWindow
+	}
+	return max(c.config.BatchWindow, min(c.getLag()/lagPerBatchWindow, idleInterval))
+}
+
 // getOpenBatch returns the batch for a command that arrives now.
 func (c *Core) getOpenBatch() *batch {
 	b := &c.batcher
@@ -130,7 +141,7 @@ func (c *Core) getOpenBatch() *batch {
 			return last
 		}
 	} else {
-		b.lastSealedAt = max(c.now.Monotonic, b.lastSealedAt+c.config.BatchWindow)
+		b.lastSealedAt = max(c.now.Monotonic, b.lastSealedAt+c.getBatchWindow())
 	}
 	open := &batch{sealedAt: b.lastSealedAt}
 	b.unproposed = append(b.unproposed, open)

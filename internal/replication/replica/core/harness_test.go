@@ -41,14 +41,17 @@ type recordingMachine struct {
 	defect string
 	// stateBytes is the size of a snapshot.
 	stateBytes int
-	// busyUntil is the end of the last request with costlyPayload.
+	// busyUntil is the end of the last entry.
 	busyUntil time.Duration
+	// entryTime is added to it for each entry.
+	entryTime time.Duration
 }
 
 func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
+	m.busyUntil = max(m.busyUntil, m.group.now) + m.entryTime
 	for index, request := range entry.Requests {
 		if string(request.Payload) == costlyPayload {
-			m.busyUntil = max(m.busyUntil, m.group.now) + costlyApplyTime
+			m.busyUntil += costlyApplyTime
 		}
 		entry.FinishStep(index)
 		m.requests = append(m.requests, appliedRequest{string(request.Payload), entry.TimeMS, m.group.now})
@@ -243,7 +246,7 @@ func (m *testMember) takeAffordableTasks() (tasks []Task) {
 		if m.applyBytesPerStep > 0 {
 			m.applyCreditBytes -= len(task.entry.GetData())
 		}
-		if tasks = append(tasks, task); bytes.Contains(task.entry.GetData(), []byte(costlyPayload)) {
+		if tasks = append(tasks, task); m.state.entryTime > 0 || bytes.Contains(task.entry.GetData(), []byte(costlyPayload)) {
 			break
 		}
 	}
