@@ -275,6 +275,11 @@ const (
 	VersionAwaitedCloses = 8
 	// VersionBegunDatePostponement: a later value date postpones a disputed debt even if that date has begun.
 	VersionBegunDatePostponement = 8
+	// VersionUrgentFirst: pair legs and the release at a value date take urgent debts first, and no leg takes the funds
+	// with which a round is about to pay one.
+	VersionUrgentFirst = 8
+	// VersionDeadlineBeforeChange: a missed deadline is recorded before any later change of its debt.
+	VersionDeadlineBeforeChange = 8
 )
 
 // Moves and trades.

@@ -22,6 +22,7 @@ func (l *Ledger) findChangeable(debtor, id string) (debts.Ref, *debts.Obligation
 	if !isFound || found.GetRecord().HasFlag(debts.FlagCancelRequested) {
 		return found, nil
 	}
+	l.markDeadlineBeforeChange(found)
 	return found, found.GetRecord()
 }
 

@@ -36,6 +36,7 @@ func checkDeadline(extension wire.Extension, valueDate uint32, dueAtMS int64) *p
 // markMissedDeadlines precedes the requests of an entry, so that a late payment does not hide a missed deadline.
 // It also follows a release of deferred obligations.
 func (l *Ledger) markMissedDeadlines() {
+	l.hasDeadlineBacklog = false
 	if !l.getAllDebts().HasDeadlineBefore(l.timeMS) {
 		return
 	}
@@ -44,20 +45,27 @@ func (l *Ledger) markMissedDeadlines() {
 		if !isFound {
 			return
 		}
-		// A deadline follows its debt's due time, and so does its event.
-		if late.GetRecord().HasFlag(debts.FlagNotDue) {
-			l.markObligationDue(late)
-		}
 		l.markDeadlineIfMissed(late)
 		l.submitFullBlock()
 	}
+	l.hasDeadlineBacklog = true
 }
 
-// markDeadlineIfMissed takes an obligation that is marked as due.
+// markDeadlineBeforeChange precedes each change that could close source before markMissedDeadlines has reached it.
+func (l *Ledger) markDeadlineBeforeChange(source debts.Ref) {
+	if l.version >= machine.VersionDeadlineBeforeChange && !source.GetRecord().HasFlag(debts.FlagCancelRequested) {
+		l.markDeadlineIfMissed(source)
+	}
+}
+
 func (l *Ledger) markDeadlineIfMissed(source debts.Ref) {
 	extension := source.GetAttributes().Extension
 	if fields := extension.DecodeFields(); fields.GetDeadlineMs() == 0 || fields.DeadlineMs >= l.timeMS || fields.DeadlineMissed {
 		return
+	}
+	// A deadline follows its debt's due time, and so does its event.
+	if source.GetRecord().HasFlag(debts.FlagNotDue) {
+		l.markObligationDue(source)
 	}
 	l.changeObligation(source, debts.Change{
 		Action:    pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED,

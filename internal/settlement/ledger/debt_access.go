@@ -80,6 +80,18 @@ func (l *Ledger) raiseWindowLimit() {
 	}
 }
 
+// rankUrgentDebts reorders the pairs at the start of machine.VersionUrgentFirst.
+func (l *Ledger) rankUrgentDebts() {
+	l.getAllDebts().RankUrgent()
+	for debtor := range int32(l.accounts.GetCount()) {
+		if l.intraday.urgentDebtors.HasAccount(debtor) {
+			for _, urgent := range l.getDebts(debtor).ListUrgent(debtor) {
+				l.changeObligation(urgent, debts.Change{RanksUrgent: true})
+			}
+		}
+	}
+}
+
 // hasOpenObligations reports whether at least count obligations are open.
 func (l *Ledger) hasOpenObligations(count int) bool {
 	if l.debts.GetMaxOpenCount() < count {
@@ -94,6 +106,10 @@ func (l *Ledger) acceptPost(write *preparedWrite, debtor int32) {
 	// Without a zone, AddPosted selects the start of the date in UTC, and this goroutine need not read the attributes.
 	if attributes := &write.Post.Attributes; l.days.GetTimeZone() != nil && attributes.ValueDate != 0 {
 		attributes.DueAtMS = cmp.Or(attributes.DueAtMS, l.getDueTimeMS(attributes.ValueDate))
+	}
+	if write.Post.Attributes.Extension != "" {
+		// A small urgent obligation may displace a larger one from the window.
+		l.invalidateProbes(debts.HashPair(write.Parties))
 	}
 	if sequence := l.debts.TakeSequence(); l.defersDebts {
 		l.records.block.batches[debts.GetPartitionNumber(debtor)].AddPost(&write.PreparedPost, sequence)
@@ -126,6 +142,11 @@ func (l *Ledger) moveAllocations(source *swaps.Leg, move debts.Move) {
 		return
 	}
 	parts := l.getParts(source)
+	if move == debts.MoveSettle && l.hasDeadlineBacklog {
+		for index := range parts.ListParts() {
+			l.markDeadlineBeforeChange(l.getDebts(source.Payer).GetObligation(index))
+		}
+	}
 	if move == debts.MoveRelease {
 		// A small obligation that returns to the window may displace a larger one.
 		l.invalidateProbes(debts.HashPair([debts.SideCount]int32{source.Payer, source.Payee}))

@@ -86,7 +86,9 @@ func (l *Ledger) deferObligations(maxCount int) {
 	for ; maxCount > 0; maxCount-- {
 		due, isFound := l.getAllDebts().TakeDueObligation(l.timeMS)
 		if !isFound {
-			l.debts.EvictNotDue(maxCount, l.deferred.AddObligation)
+			l.debts.EvictNotDue(maxCount, func(partition int, source debts.Ref) {
+				l.deferred.AddObligation(partition, source, l.version >= machine.VersionUrgentFirst && source.GetRecord().IsUrgent())
+			})
 			l.deferred.FinishAdding()
 			return
 		}
@@ -94,7 +96,7 @@ func (l *Ledger) deferObligations(maxCount int) {
 	}
 }
 
-// releaseObligations makes up to maxCount deferred obligations that are due nettable, the earliest and oldest first.
+// releaseObligations makes up to maxCount deferred obligations that are due nettable, by due time and rank.
 func (l *Ledger) releaseObligations(maxCount int) {
 	if maxCount == 0 || !l.HasReleaseBacklog() {
 		return

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -53,19 +54,32 @@ func (l *Ledger) isPaidIntraday(post *wire.Post) bool {
 	return debtor != compact.None && l.accounts.GetSettings(debtor).GetIntradayPayments()
 }
 
-// runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations. Unlike a close,
-// it does not wait for the release of deferred debts, which can take many seconds.
-func (l *Ledger) runIntradayRound() {
-	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion {
-		return
-	}
-	book := &paymentBook{
+func newIntradayBook(l *Ledger) *paymentBook {
+	return &paymentBook{
 		ledger: l, kind: debts.IndexIntraday, requestIDPrefix: "intraday",
 		actor: wire.NewActor(pb.ActorRole_ACTOR_ROLE_LEDGER, swap.IntradayOperator, ""),
 		filter: func(candidate debts.Ref) bool {
 			return isPayableTo(l.accounts.GetAccount(candidate.GetRecord().GetCreditor()))
 		},
 	}
+}
+
+// hasPayableUrgentDebt reports whether a round will spend the free funds of payer on an urgent debt.
+func (l *Ledger) hasPayableUrgentDebt(payer int32) bool {
+	if l.version < machine.VersionUrgentFirst || !l.intraday.urgentDebtors.HasAccount(payer) {
+		return false
+	}
+	first, isFound := newIntradayBook(l).FindNextDebt(payer, 0)
+	return isFound && l.getDebts(payer).GetObligation(first.Index).GetRecord().IsUrgent()
+}
+
+// runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations. Unlike a close,
+// it does not wait for the release of deferred debts, which can take many seconds.
+func (l *Ledger) runIntradayRound() {
+	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion {
+		return
+	}
+	book := newIntradayBook(l)
 	// A round starts from the lowest account numbers, so a backlog could otherwise delay an urgent debt without a limit.
 	pending := &l.intraday.pending
 	l.debts.TakeChangedDebtors(book.kind, pending)

@@ -107,6 +107,8 @@ type Ledger struct {
 	readAheadDebts map[machine.IDKey]*deferred.Obligation
 	// requestedReleaseCount is the result of requestRelease.
 	requestedReleaseCount int
+	// hasDeadlineBacklog is true if markMissedDeadlines has reached its limit.
+	hasDeadlineBacklog bool
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte
@@ -171,6 +173,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.revocations.NumberEntries()
 	}
 	raisesWindowLimit := l.version < machine.VersionLargePairLegs && entry.Version >= machine.VersionLargePairLegs
+	ranksUrgent := l.version < machine.VersionUrgentFirst && entry.Version >= machine.VersionUrgentFirst
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
 	l.records.writer, l.journal = l.journal, nil
@@ -181,6 +184,9 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.startWorkers(entry)
 	if raisesWindowLimit {
 		l.raiseWindowLimit()
+	}
+	if ranksUrgent {
+		l.rankUrgentDebts()
 	}
 	if followsBackup {
 		l.suspendPayments()

@@ -40,6 +40,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	if l.version >= machine.VersionLargePairLegs {
 		l.debts.RaiseWindowLimit()
 	}
+	if l.version >= machine.VersionUrgentFirst {
+		l.debts.RankUrgent()
+	}
 	l.deferred.AttachRows(target.deferred.GetRows())
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended

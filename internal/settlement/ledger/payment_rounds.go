@@ -89,6 +89,9 @@ func (b *paymentBook) applyPayments(payments []clearing.Payment) {
 		return
 	}
 	l := b.ledger
+	for _, payment := range payments {
+		l.markDeadlineBeforeChange(l.getDebts(payment.Debt.Debtor).GetObligation(payment.Debt.Index))
+	}
 	l.setActor(b.actor)
 	defer l.setActor(wire.Actor{})
 	requestIDPrefix := fmt.Sprintf("%s-%d-%d-", b.requestIDPrefix, l.config.ID, l.cursor)

@@ -136,6 +136,9 @@ func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash in
 	if reason != noRefusal {
 		return reason
 	}
+	if target.GetCash(state) > 0 && l.hasPayableUrgentDebt(target.Payer) {
+		return pb.RefusalReason_REFUSAL_REASON_CONTENTION
+	}
 	return l.checkLegDuringClose(state, target)
 }
 

@@ -17,7 +17,7 @@ var unstoredFields = []string{
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
 	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.isActorDelegated", "Ledger.round",
-	"Ledger.requestedReleaseCount", "Table.entryReloadCount", "Table.buffers",
+	"Ledger.requestedReleaseCount", "Ledger.hasDeadlineBacklog", "Table.entryReloadCount", "Table.buffers",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "Submission.IsChanged", "Submission.IsTouched",
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
@@ -38,7 +38,8 @@ var unstoredFields = []string{
 	// It is stored as part of closePayments.pending.
 	"dueIndex.changedDebtors",
 	"dueIndex.coveredDebtors", "obligationTable.deadlineTimers",
-	"obligationTable.hasLargeWindows", "obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
+	"obligationTable.hasLargeWindows", "obligationTable.ranksUrgent",
+	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
 	"payoutTable.unpaid", "Table[github.com/cervane/cervane/proto/cervane/v1.Payout].positions",

@@ -1,6 +1,7 @@
 package debts
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -14,12 +15,42 @@ const routineRank = 1 << 63
 // IsUrgent returns pb.Obligation.urgent.
 func (o *Obligation) IsUrgent() bool { return o.HasFlag(flagUrgent) }
 
-// GetRank orders the debts that the ledger pays for one debtor: the urgent ones first, and then by sequence.
-func (o *Obligation) GetRank() uint64 {
-	if o.IsUrgent() {
-		return o.sequence
+// ComputeRank orders the debts of one debtor for pair legs, payment rounds and the release at a value date: the urgent
+// ones first, and then by sequence.
+func ComputeRank(sequence uint64, isUrgent bool) uint64 {
+	if isUrgent {
+		return sequence
 	}
-	return o.sequence | routineRank
+	return sequence | routineRank
+}
+
+// GetRank returns the result of ComputeRank.
+func (o *Obligation) GetRank() uint64 { return ComputeRank(o.sequence, o.IsUrgent()) }
+
+// getPairRank is GetRank from Table.RankUrgent on, and orders by sequence before.
+func (o *Obligation) getPairRank() uint64 { return ComputeRank(o.sequence, o.HasFlag(flagRanked)) }
+
+// RankUrgent makes each urgent obligation that is added from now on precede the routine ones of its pair. The caller
+// applies Change.RanksUrgent to each earlier one before any other change.
+func (t *Table) RankUrgent() {
+	for number := range t.partitions {
+		t.partitions[number].obligations.ranksUrgent = true
+	}
+}
+
+// ListUrgent returns the urgent obligations of debtor, the oldest first.
+func (d *Partition) ListUrgent(debtor int32) (urgent []Ref) {
+	collectUrgent := func(index int32) {
+		if d.obligations.records.Get(index).IsUrgent() {
+			urgent = append(urgent, Ref{d, index})
+		}
+	}
+	for owner := range d.ListPairs(debtor) {
+		d.obligations.visitTree(owner.nettableRoot, collectUrgent)
+		d.obligations.visitTree(owner.otherRoot, collectUrgent)
+	}
+	slices.SortFunc(urgent, func(left, right Ref) int { return cmp.Compare(left.GetRecord().sequence, right.GetRecord().sequence) })
+	return urgent
 }
 
 // indexExtension is the part of storeObligation that reads the encoded attributes of the obligation at index.
@@ -28,6 +59,9 @@ func (t *obligationTable) indexExtension(index int32, attributes []byte) {
 	added := t.records.Modify(index)
 	if fields.GetUrgent() {
 		added.flags |= flagUrgent
+		if t.ranksUrgent {
+			added.flags |= flagRanked
+		}
 	}
 	if fields.GetDeadlineMs() == 0 || fields.DeadlineMissed {
 		return

@@ -46,6 +46,8 @@ const (
 	flagUrgent
 	// flagReloaded is set if the obligation is in obligationTable.reloadedOrder instead of its order.
 	flagReloaded
+	// flagRanked is set if the obligation is urgent, and precedes the routine ones of its pair.
+	flagRanked
 
 	conditionFlags = FlagCancelRequested | FlagClosed | FlagHeldByDebtor | FlagHeldByCreditor | FlagNotDue
 )

@@ -37,8 +37,8 @@ type obligationTable struct {
 	// closed lists the records that the current entry has closed. A queued leg may still refer to them.
 	closed    []closedObligation
 	openCount int
-	// hasLargeWindows is set by Table.RaiseWindowLimit.
-	hasLargeWindows bool
+	// hasLargeWindows is set by Table.RaiseWindowLimit, and ranksUrgent by Table.RankUrgent.
+	hasLargeWindows, ranksUrgent bool
 }
 
 type closedObligation struct {

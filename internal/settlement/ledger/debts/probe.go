@@ -40,8 +40,8 @@ type probeState struct {
 }
 
 type seenKey struct {
-	// unclaimed is a pair's nettable amount at its first probe less the amount of every probe, or -1. Posts and claims
-	// never lower a nettable amount, and a leg lowers it by at most its amount.
+	// unclaimed is a pair's nettable amount at its first probe less the amount of every probe, or -1. Routine posts and
+	// claims never lower a nettable amount, and a leg lowers it by at most its amount.
 	unclaimed int64
 	isSet     bool
 }

@@ -57,6 +57,8 @@ type Change struct {
 	SetFlags, ClearedFlags Flags
 	// NeedsRecord gives a change without an Action a record even if the pair's nettable amount stays.
 	NeedsRecord bool
+	// RanksUrgent moves an urgent obligation before the routine ones of its pair.
+	RanksUrgent bool
 	// Extension replaces that of the obligation.
 	Extension wire.Extension
 }
@@ -68,6 +70,11 @@ func (r Ref) ApplyChange(change *Change, timeMS int64, cursor uint64) (hasRecord
 	pairIndex := d.pairs.findIndex(target.debtor, target.creditor)
 	owner := d.modifyPair(pairIndex)
 	nettableBefore, pairBefore := target.GetNettableAmount(), owner.GetNettableAmount()
+	if change.RanksUrgent {
+		d.obligations.detachFromPair(owner, r.index, nettableBefore)
+		target.flags |= flagRanked
+		d.obligations.attachToPair(owner, r.index)
+	}
 	if change.Amount != 0 {
 		target.amount, target.cancelled = change.Amount, max(target.cancelled+target.amount-change.Amount, 0)
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 )
 
-// A pair's obligations form treaps, ordered by sequence. A list would be cheaper
+// A pair's obligations form treaps, ordered by getPairRank. Here "older" means a lower rank. A list would be cheaper
 // to append to, but a refund or a released hold inserts at any position. The
 // priorities differ between processes; nothing depends on a tree's shape.
 
@@ -16,9 +16,9 @@ const (
 
 func (o *Obligation) getPriority() uint64 { return compact.HashPair(o.sequence, 0) }
 
-// getChildLink returns the link to the subtree that would hold sequence.
-func (o *Obligation) getChildLink(sequence uint64) *int32 {
-	if sequence < o.sequence {
+// getChildLink returns the link to the subtree that would hold rank.
+func (o *Obligation) getChildLink(rank uint64) *int32 {
+	if rank < o.getPairRank() {
 		return &o.children[childOlder]
 	}
 	return &o.children[childNewer]
@@ -31,14 +31,14 @@ func (t *obligationTable) insertIntoTree(link *int32, index int32) {
 		if parent.getPriority() < priority {
 			break
 		}
-		link = parent.getChildLink(added.sequence)
+		link = parent.getChildLink(added.getPairRank())
 	}
 	// Split the displaced subtree into the older and the newer obligations.
 	rest, ends := *link, [2]*int32{&added.children[childOlder], &added.children[childNewer]}
 	*link = index
 	for rest != compact.None {
 		node, side := t.records.Modify(rest), childOlder
-		if node.sequence > added.sequence {
+		if node.getPairRank() > added.getPairRank() {
 			side = childNewer
 		}
 		*ends[side], ends[side] = rest, &node.children[1-side]
@@ -48,9 +48,9 @@ func (t *obligationTable) insertIntoTree(link *int32, index int32) {
 }
 
 func (t *obligationTable) removeFromTree(link *int32, index int32) {
-	sequence, subtrees := t.records.Get(index).sequence, t.records.Get(index).children
+	rank, subtrees := t.records.Get(index).getPairRank(), t.records.Get(index).children
 	for *link != index {
-		link = t.records.Modify(*link).getChildLink(sequence)
+		link = t.records.Modify(*link).getChildLink(rank)
 	}
 	// Merge the two subtrees.
 	for subtrees[childOlder] != compact.None && subtrees[childNewer] != compact.None {
@@ -89,7 +89,7 @@ func (t *obligationTable) findNeighbor(root, index int32, side int) int32 {
 	for root != compact.None {
 		node := t.records.Get(root)
 		if index == compact.None ||
-			root != index && (node.sequence > t.records.Get(index).sequence) == (side == childNewer) {
+			root != index && (node.getPairRank() > t.records.Get(index).getPairRank()) == (side == childNewer) {
 			found, root = root, node.children[1-side]
 		} else {
 			root = node.children[side]

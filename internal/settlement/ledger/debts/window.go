@@ -8,7 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-// A pair's window is the longest prefix of its obligations with a nettable amount, oldest first, that one leg can pay.
+// A pair's window is the longest prefix of its obligations with a nettable amount, by rank, that one leg can pay.
 // It depends only on the open obligations and the table's limit, so a snapshot does not store it.
 
 // maxWeight lets a window hold any swap.MaxAllocations obligations.
@@ -42,7 +42,7 @@ func (d *Partition) CanWindowHold(pairIndex int32, addedCount int) bool {
 }
 
 func (t *obligationTable) isInWindow(owner *Pair, member *Obligation) bool {
-	return owner.windowEnd == compact.None || member.sequence < t.records.Get(owner.windowEnd).sequence
+	return owner.windowEnd == compact.None || member.getPairRank() < t.records.Get(owner.windowEnd).getPairRank()
 }
 
 func (t *obligationTable) addToWindow(owner *Pair, added *Obligation) {

@@ -14,6 +14,8 @@ import (
 type Obligation struct {
 	debts.Stored
 	DueAtMS int64
+	// isUrgent is the argument of AddObligation.
+	isUrgent bool
 }
 
 // Reader reads one state of a Table. The zero value is empty.
@@ -59,7 +61,7 @@ func (r Reader) FindObligation(key machine.IDKey) (*Obligation, error) {
 
 // GetObligation takes an entry of VisitList.
 func (r Reader) GetObligation(entry *Entry) (*Obligation, error) {
-	return r.readObligation(position{entry.DueAtMS, entry.Sequence})
+	return r.readObligation(entry.getPosition())
 }
 
 func (r Reader) readObligation(source position) (*Obligation, error) {
@@ -67,11 +69,11 @@ func (r Reader) readObligation(source position) (*Obligation, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := debts.DecodeStored(row.Value, source.sequence)
+	stored, err := debts.DecodeStored(row.Value, source.getSequence())
 	if err != nil {
 		return nil, &DecodingError{err}
 	}
-	return &Obligation{Stored: stored, DueAtMS: source.dueAtMS}, nil
+	return &Obligation{Stored: stored, DueAtMS: source.dueAtMS, isUrgent: source.precedesRoutine()}, nil
 }
 
 // DecodingError reports a row that the store has returned as it was written, and that cannot be decoded.
@@ -90,7 +92,7 @@ func (r Reader) VisitList(party int32, firstSequence uint64, visit func(*Entry) 
 			decodingError = &DecodingError{fmt.Errorf("the list of account=%d has a truncated entry with sequence=%d", party, row.Key.Low)}
 			return false
 		}
-		return position{entry.DueAtMS, entry.Sequence}.isBefore(r.next) || visit(&entry)
+		return entry.getPosition().isBefore(r.next) || visit(&entry)
 	})
 	return cmp.Or(err, decodingError)
 }

@@ -18,6 +18,9 @@ import (
 //	ID      tagID | 62 bits of its IDKey  56 more bits of it   sequence
 //	list    0                             sequence             an Entry without the party's fields
 //	list    1 + a party's account number  sequence             an Entry
+//
+// The record and the ID row of an urgent obligation have urgentBit in the sequence, and the record's key has the
+// millisecond before the due time.
 const (
 	tagRecord  = machine.RowKeyIndexed
 	tagID      = machine.RowKeyIndexed | 1<<62
@@ -28,6 +31,7 @@ const (
 const (
 	entryOfCreditor = 1 << iota
 	entryHeld
+	entryUrgent
 )
 
 type rowKeys struct {
@@ -35,15 +39,18 @@ type rowKeys struct {
 	partyLists             [debts.SideCount]machine.RowKey
 }
 
-func listRowKeys(key machine.IDKey, source *debts.Obligation, dueAtMS int64) rowKeys {
+func listRowKeys(key machine.IDKey, source *debts.Obligation, stored position) rowKeys {
 	sequence := source.GetSequence()
 	return rowKeys{
-		record: buildRecordKey(position{dueAtMS, sequence}), id: BuildIDRowKey(key), ledgerList: buildListKey(compact.None, sequence),
+		record: buildRecordKey(stored), id: BuildIDRowKey(key), ledgerList: buildListKey(compact.None, sequence),
 		partyLists: [...]machine.RowKey{buildListKey(source.GetDebtor(), sequence), buildListKey(source.GetCreditor(), sequence)},
 	}
 }
 
 func buildRecordKey(source position) machine.RowKey {
+	if source.precedesRoutine() {
+		return machine.RowKey{High: tagRecord | uint64(source.dueAtMS-1), Low: source.sequence | urgentBit}
+	}
 	return machine.RowKey{High: tagRecord | uint64(source.dueAtMS), Low: source.sequence}
 }
 
@@ -62,6 +69,7 @@ type Entry struct {
 	Sequence uint64
 	DueAtMS  int64
 	IsHeld   bool
+	isUrgent bool
 	// The hints are results of computeHint.
 	idHint, counterpartyIDHint uint16
 
@@ -70,6 +78,8 @@ type Entry struct {
 	Counterparty int32
 	Unsettled    int64
 }
+
+func (e *Entry) getPosition() position { return buildPosition(e.DueAtMS, e.Sequence, e.isUrgent) }
 
 // computeHint is 0 only for the empty string.
 func computeHint(id string) uint16 {
@@ -94,7 +104,8 @@ func (f IDFilter) MayMatch(entry *Entry) bool {
 }
 
 func (e *Entry) appendCommonFields(buffer []byte) []byte {
-	buffer = append(buffer, flat.SelectFlag(e.Side == debts.SideCreditor, entryOfCreditor)|flat.SelectFlag(e.IsHeld, entryHeld))
+	buffer = append(buffer, flat.SelectFlag(e.Side == debts.SideCreditor, entryOfCreditor)|flat.SelectFlag(e.IsHeld, entryHeld)|
+		flat.SelectFlag(e.isUrgent, entryUrgent))
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint16(buffer, e.idHint), uint64(e.counterpartyIDHint))
 }
 
@@ -108,7 +119,8 @@ func (e *Entry) decodeRow(row *machine.Row) bool {
 	flags := fields.ReadUint8()
 	*e = Entry{
 		Sequence: row.Key.Low, DueAtMS: row.ExpiryMS, IsHeld: flags&entryHeld != 0, Side: int(flags & entryOfCreditor),
-		idHint: uint16(fields.ReadUint8()) | uint16(fields.ReadUint8())<<8, counterpartyIDHint: uint16(fields.ReadUint()),
+		isUrgent: flags&entryUrgent != 0,
+		idHint:   uint16(fields.ReadUint8()) | uint16(fields.ReadUint8())<<8, counterpartyIDHint: uint16(fields.ReadUint()),
 	}
 	if fields.HasMore() {
 		e.Counterparty, e.Unsettled = int32(fields.ReadUint()), fields.ReadInt()

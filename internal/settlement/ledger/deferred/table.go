@@ -1,8 +1,8 @@
 // Package deferred holds the open obligations of one ledger that are not due yet, as rows of its history. Only their
 // totals for each account are in memory. Like package debts it decides nothing.
 //
-// The release follows the order of due time and sequence, and writes no row: an obligation before Table.next has left,
-// and its rows expire with their due time. See journal/decisions/deferred-debts.md.
+// The release follows the order of due time and rank, and writes no row: an obligation before Table.next has left, and
+// its rows expire with their due time. See journal/decisions/deferred-debts.md.
 package deferred
 
 import (
@@ -19,12 +19,29 @@ import (
 
 // position is that of an obligation in the order of release.
 type position struct {
-	dueAtMS  int64
+	dueAtMS int64
+	// sequence may have urgentBit. It is 0 before the first obligation of dueAtMS.
 	sequence uint64
 }
 
+// urgentBit marks an obligation that is released before the routine ones of its due time.
+const urgentBit = 1 << 63
+
+func buildPosition(dueAtMS int64, sequence uint64, isUrgent bool) position {
+	if isUrgent {
+		sequence |= urgentBit
+	}
+	return position{dueAtMS, sequence}
+}
+
+func (p position) getSequence() uint64 { return p.sequence &^ urgentBit }
+
+func (p position) precedesRoutine() bool { return p.sequence == 0 || p.sequence&urgentBit != 0 }
+
+func (p position) getRank() uint64 { return debts.ComputeRank(p.getSequence(), p.precedesRoutine()) }
+
 func (p position) isBefore(other position) bool {
-	return p.dueAtMS < other.dueAtMS || p.dueAtMS == other.dueAtMS && p.sequence < other.sequence
+	return p.dueAtMS < other.dueAtMS || p.dueAtMS == other.dueAtMS && p.getRank() < other.getRank()
 }
 
 // Table holds every deferred obligation. The zero value is empty, and needs AttachRows.
@@ -89,24 +106,26 @@ func (t *Table) MayHaveDue(timeMS int64) bool { return t.count > 0 && t.next.due
 // GetReader returns a reader of the present state, for use until the table changes.
 func (t *Table) GetReader() Reader { return Reader{rows: t.rows, next: t.next} }
 
-// AddObligation stores source, whose due time is after that of every released obligation. Calls for different
-// partitions may run concurrently. FinishAdding must follow before any other method.
-func (t *Table) AddObligation(partition int, source debts.Ref) {
+// AddObligation stores source, whose due time is after that of every released obligation. Unless isUrgent, it is
+// released by sequence. Calls for different partitions may run concurrently. FinishAdding must follow before any other
+// method.
+func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 	if t.additions[partition] == nil {
 		t.additions[partition] = additionPool.Get().(*addition)
 	}
 	target, record, attributes := t.additions[partition], source.GetRecord(), source.GetAttributes()
 	target.shares = append(target.shares, describeShare(record))
-	keys := listRowKeys(source.GetKey(), record, attributes.DueAtMS)
+	stored := buildPosition(attributes.DueAtMS, record.GetSequence(), isUrgent)
+	keys := listRowKeys(source.GetKey(), record, stored)
 	addRow := func(key machine.RowKey, values []byte) {
 		target.rows = append(target.rows, machine.Row{Key: key, ExpiryMS: attributes.DueAtMS, Value: values[len(target.values):]})
 		target.values = values
 	}
 	addRow(keys.record, source.AppendStored(target.values))
-	addRow(keys.id, binary.AppendUvarint(target.values, record.GetSequence()))
+	addRow(keys.id, binary.AppendUvarint(target.values, stored.sequence))
 	added := &target.shares[len(target.shares)-1]
 	entry := Entry{
-		IsHeld: added.isHeld, Unsettled: added.unsettled,
+		IsHeld: added.isHeld, isUrgent: isUrgent, Unsettled: added.unsettled,
 		idHint: computeHint(source.GetID()), counterpartyIDHint: computeHint(attributes.CounterpartyID),
 	}
 	addRow(keys.ledgerList, entry.appendCommonFields(target.values))
@@ -137,7 +156,7 @@ func (t *Table) FinishAdding() {
 // RemoveObligation deletes a result of Reader.FindObligation with key.
 func (t *Table) RemoveObligation(key machine.IDKey, found *Obligation) {
 	t.changeTotals([]share{describeShare(&found.Obligation)}, -1)
-	keys := listRowKeys(key, &found.Obligation, found.DueAtMS)
+	keys := listRowKeys(key, &found.Obligation, buildPosition(found.DueAtMS, found.GetSequence(), found.isUrgent))
 	var deletions []machine.Row
 	for _, deleted := range [...]machine.RowKey{keys.record, keys.id, keys.ledgerList, keys.partyLists[0], keys.partyLists[1]} {
 		deletions = append(deletions, machine.Row{Key: deleted, ExpiryMS: found.DueAtMS})
@@ -153,14 +172,14 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 	taken.obligations, taken.values, taken.shares = taken.obligations[:0], taken.values[:0], taken.shares[:0]
 	first, notDue := t.next, position{dueAtMS: timeMS + 1}
 	t.next = notDue
-	_ = t.rows.ScanRows(buildRecordKey(first), buildRecordKey(position{timeMS, math.MaxUint64}), func(row *machine.Row) bool {
+	_ = t.rows.ScanRows(buildRecordKey(first), buildRecordKey(position{timeMS, math.MaxInt64}), func(row *machine.Row) bool {
 		if len(taken.obligations) == maxCount {
 			t.next = position{dueAtMS: row.ExpiryMS, sequence: row.Key.Low}
 			return false
 		}
 		taken.values = append(taken.values, row.Value...)
 		added := compact.ExtendList(&taken.obligations)
-		*added, err = debts.DecodeStored(taken.values[len(taken.values)-len(row.Value):], row.Key.Low)
+		*added, err = debts.DecodeStored(taken.values[len(taken.values)-len(row.Value):], row.Key.Low&^urgentBit)
 		taken.shares = append(taken.shares, describeShare(&added.Obligation))
 		return err == nil
 	})
@@ -169,7 +188,7 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 	}
 	t.rows.ExpireRows(t.next.dueAtMS)
 	if t.next == notDue {
-		_ = t.rows.ScanRows(buildRecordKey(notDue), buildRecordKey(position{maxDueAtMS, math.MaxUint64}), func(row *machine.Row) bool {
+		_ = t.rows.ScanRows(buildRecordKey(notDue), buildRecordKey(position{maxDueAtMS, math.MaxInt64}), func(row *machine.Row) bool {
 			t.next = position{dueAtMS: row.ExpiryMS}
 			return false
 		})
