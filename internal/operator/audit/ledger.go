@@ -34,6 +34,7 @@ type ledgerAudit struct {
 	names       []byte
 	escrowTotal int64
 	obligations obligationTable
+	order       debtOrder
 	trades      largeTable[trade]
 	openLegs    openLegTable
 	// highestNamedLedger is the highest ledger in the terms of any leg.
@@ -66,7 +67,7 @@ type ledgerAudit struct {
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
 	l := &ledgerAudit{
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
-		closeSetOffSums: map[string]*big.Int{}, settings: map[fingerprint]accountSettings{},
+		closeSetOffSums: map[string]*big.Int{}, settings: map[fingerprint]accountSettings{}, order: newDebtOrder(),
 	}
 	l.obligations.source.table, l.writes.applied.source.table = tableObligations|ledger, tableWrites|ledger
 	l.writes.expectsAcknowledgements = !config.Detached
@@ -110,6 +111,7 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	l.checkSetOffPairs()
 	l.requireNoOpenPayment()
 	l.checkCloseSetOffs()
+	l.checkDebtOrder()
 	l.finishFundingBatch()
 	if batch.EscrowTotal != l.escrowTotal && !followsSkippedHistory {
 		l.addViolation(checkBalances, "escrow_total=%d, expected %d", batch.EscrowTotal, l.escrowTotal)
@@ -153,6 +155,7 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 		case fieldAccount:
 			l.compareAccount(&event.account, checkBalances)
 			l.observeSettings(&event.account)
+			l.noteSuspension(&event.account)
 		default:
 			l.observeFundingEvent(l.decodeWholeEvent(event))
 		}

@@ -101,12 +101,25 @@ func (l *ledgerAudit) checkIntradayPayment(state obligation, reported *pb.Obliga
 	l.addViolation(checkDebt, "id=%q of debtor=%q has an intraday payment, but %s", reported.Id, reported.Debtor, problem)
 }
 
+// checkDeadlineRecorded takes the state of an obligation before a payment or another change.
+func (l *ledgerAudit) checkDeadlineRecorded(state obligation, debtor, id string) {
+	if state.deadlineMS != 0 && state.deadlineMS < l.timeMS && !state.cancelled {
+		l.addViolation(checkDebt, "id=%q of debtor=%q changes after deadline_ms=%d without a DEADLINE_MISSED event", id, debtor, state.deadlineMS)
+	}
+}
+
 // checkAgreedTerms takes the state of the obligation before event.
 func (l *ledgerAudit) checkAgreedTerms(state obligation, event *pb.ObligationEvent) {
 	reported := event.GetObligation()
 	bounds := reported.GetConfirmation()
+	if event.Action != pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED {
+		l.checkDeadlineRecorded(state, reported.GetDebtor(), reported.GetId())
+	}
 	var problem string
 	switch {
+	case event.Action == pb.ObligationAction_OBLIGATION_ACTION_AMENDED && reported.GetHeldByCreditor() && event.Operator == "" &&
+		state.hasTerms && (reported.Amount < state.amount || parseDateNumber(reported.ValueDate) > state.valueDate):
+		problem = "is lowered or postponed by its debtor while its creditor holds it"
 	case event.Action == pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED && l.timeMS <= reported.GetDeadlineMs():
 		problem = "misses a deadline that has not passed"
 	case bounds == nil && state.isConfirmed:

@@ -75,3 +75,59 @@ func TestIntradayPaymentNeedsConsentAndKeepsTheReserve(t *testing.T) {
 		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
 }
+
+func TestDisputedDebtIsNotPostponed(t *testing.T) {
+	t.Parallel()
+	for valueDate, expectedCheck := range map[string]string{"1970-01-01": "", "1970-01-03": "debt"} {
+		h := newTestHistory()
+		h.addPost(1, "alice", "x", "bob", testAmount)
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.ValueDate = "1970-01-02" })
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_HELD, func(debt *pb.Obligation) { debt.HeldByCreditor = true })
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.ValueDate = valueDate })
+		t.Run(valueDate, func(t *testing.T) { h.assertVerdict(t, expectedCheck) })
+	}
+}
+
+func TestLateChangeFollowsMissedDeadline(t *testing.T) {
+	t.Parallel()
+	for expectedCheck, isRecorded := range map[string]bool{"": true, "debt": false} {
+		h := newTestHistory()
+		h.addPost(1, "alice", "x", "bob", testAmount)
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.DeadlineMs = 1 })
+		if isRecorded {
+			h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED, func(debt *pb.Obligation) { debt.DeadlineMissed = true })
+		}
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.Amount++ })
+		t.Run(expectedCheck, func(t *testing.T) { h.assertVerdict(t, expectedCheck) })
+	}
+}
+
+func TestRoutineDebtIsNotPaidBeforeUrgentOne(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		change        func(urgent *pb.Obligation)
+		expectedCheck string
+	}{
+		"payable": {func(*pb.Obligation) {}, "debt"},
+		"held":    {func(urgent *pb.Obligation) { urgent.HeldByDebtor = true }, ""},
+		"not due": {func(urgent *pb.Obligation) { urgent.DueAtMs = 1 << 50 }, ""},
+	} {
+		h := newTestHistory()
+		h.addTransfer(1, "deposit", issuer, "alice", testAmount)
+		h.addPost(1, "alice", "routine", "bob", testAmount)
+		h.addPost(1, "alice", "x", "carol", testAmount)
+		h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) {
+			debt.Urgent = true
+			testCase.change(debt)
+		})
+		debt := h.ledgers[1].obligations["routine"]
+		debt.Settled, h.ledgers[1].getAccount("alice").Balance, h.ledgers[1].getAccount("bob").Balance = testAmount, 0, testAmount
+		transfer := &pb.TransferEvent{
+			RequestId: "close", Payer: "alice", Payee: "bob", Amount: testAmount, ObligationId: debt.Id, PayeeBalance: testAmount,
+		}
+		paid := &pb.ObligationEvent{Action: pb.ObligationAction_OBLIGATION_ACTION_PAID, Obligation: debt, Paid: testAmount, Operator: closeOperator}
+		h.addBatch(1, &pb.LedgerEvent{Actor: &pb.Actor{Subject: closeOperator}, Kind: &pb.LedgerEvent_Transfer{Transfer: transfer}},
+			&pb.LedgerEvent{Kind: &pb.LedgerEvent_Obligation{Obligation: paid}})
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
+	}
+}

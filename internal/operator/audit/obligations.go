@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"strings"
+
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -10,8 +12,35 @@ type obligation struct {
 	creditor                 fingerprint
 	amount, pending, settled int64
 	// dueAtMS is 0 without a value date.
-	dueAtMS                        int64
+	dueAtMS int64
+	// deadlineMS is 0 without a deadline, and once an event has reported it as missed.
+	deadlineMS int64
+	// valueDate is the result of parseDateNumber.
+	valueDate                      int32
 	cancelled, isHeld, isConfirmed bool
+	// hasTerms is false if only legs have reported the debt.
+	hasTerms, isUrgent bool
+	// isDeferred is true from a post before the due time until the debt's next event.
+	isDeferred bool
+}
+
+// adoptTerms takes the debt as an event reports it after its change.
+func (o *obligation) adoptTerms(reported *pb.Obligation) {
+	o.hasTerms, o.isUrgent, o.valueDate = true, reported.Urgent, parseDateNumber(reported.ValueDate)
+	o.isHeld, o.dueAtMS, o.isDeferred = reported.HeldByDebtor || reported.HeldByCreditor, reported.DueAtMs, false
+	if o.deadlineMS = reported.DeadlineMs; reported.DeadlineMissed {
+		o.deadlineMS = 0
+	}
+}
+
+// parseDateNumber returns the digits of a date as one number, or 0 for no date.
+func parseDateNumber(date string) (number int32) {
+	for _, digit := range date {
+		if digit != '-' {
+			number = 10*number + digit - '0'
+		}
+	}
+	return number
 }
 
 func (o obligation) isClosed() bool {
@@ -57,13 +86,11 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		if isRepeat || isOpen {
 			l.addViolation(checkDebt, "the %s repeats an earlier obligation", applied)
 		}
-		state, isOpen = obligation{
-			creditor: hashText(applied.counterparty), amount: applied.amount, dueAtMS: reported.DueAtMs,
-		}, true
+		state, isOpen = obligation{creditor: hashText(applied.counterparty), amount: applied.amount}, true
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
 	case writeAmendment:
-		state.amount, state.dueAtMS = applied.amount, reported.DueAtMs
+		state.amount = applied.amount
 	default:
 		state.amount, state.cancelled = state.pending+state.settled, true
 	}
@@ -75,6 +102,8 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		l.batchCounts.WriteOffs++
 		l.batchCounts.ValueWrittenOff = addSaturating(l.batchCounts.ValueWrittenOff, previousAmount-state.amount)
 	}
+	state.adoptTerms(reported)
+	state.isDeferred = applied.kind == writePost && state.dueAtMS > l.timeMS
 	l.storeObligation(key, state, applied.actor, applied.id, progress)
 }
 
@@ -106,8 +135,12 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 				l.addViolation(checkDebt, "%s pays id=%q to payee=%q, which is not its creditor", describeLeg(event),
 					allocation.ObligationId, leg.Payee)
 			}
-			state.pending += allocation.Amount
+			if strings.HasPrefix(event.Terms.SubmissionId, finderPrefix) && !isCompletion(event) {
+				l.noteChosenDebt(state, event.payer, event.payee, allocation.ObligationId)
+			}
+			state.pending, state.isDeferred = state.pending+allocation.Amount, false
 		case next == pb.LegState_LEG_STATE_CLAIMED:
+			l.checkDeadlineRecorded(state, leg.Payer, allocation.ObligationId)
 			state.pending -= allocation.Amount
 			state.settled += allocation.Amount
 		case next != pb.LegState_LEG_STATE_LOCKED:
@@ -136,6 +169,9 @@ func (l *ledgerAudit) storeObligation(
 		l.addViolation(checkDebt, "id=%q of debtor=%q has amount=%d pending=%d settled=%d, expected %d, %d and %d",
 			id, debtor, reported.Amount, reported.Pending, reported.Settled, state.amount, state.pending, state.settled)
 		state.amount, state.pending, state.settled = reported.Amount, reported.Pending, reported.Settled
+	}
+	if state.isUrgent {
+		l.noteUrgentChange(hashText(debtor), key, state.isClosed())
 	}
 	if state.isClosed() {
 		l.obligations.removeKey(key)

@@ -35,6 +35,9 @@ func (l *ledgerAudit) applyPayment(state obligation, event *pb.ObligationEvent) 
 	if event.Operator == intradayOperator {
 		l.checkIntradayPayment(state, reported)
 	}
+	if event.Operator == intradayOperator || event.Operator == closeOperator {
+		l.noteChosenDebt(state, hashText(reported.Debtor), 0, reported.Id)
+	}
 	state.settled += event.Paid
 	return state
 }
@@ -56,7 +59,7 @@ func (l *ledgerAudit) observePaymentOrHold(event *pb.ObligationEvent, progress *
 			reported.Debtor)
 		return
 	}
-	state.isHeld = reported.HeldByDebtor || reported.HeldByCreditor
+	state.adoptTerms(reported)
 	state.isConfirmed = reported.Confirmation != nil
 	l.storeObligation(key, state, reported.Debtor, reported.Id, progress)
 }
