@@ -40,7 +40,8 @@ func ListOffsets(location *time.Location) (offsets []*pb.ZoneOffset) {
 
 // HasEqualRules ignores the revisions. Either zone may be nil.
 func HasEqualRules(left, right *pb.TimeZone) bool {
-	return left.GetName() == right.GetName() && proto.Equal(left.GetPayingSchedule(), right.GetPayingSchedule()) &&
+	return left.GetName() == right.GetName() && left.GetIsPartial() == right.GetIsPartial() &&
+		proto.Equal(left.GetPayingSchedule(), right.GetPayingSchedule()) &&
 		slices.EqualFunc(left.GetOffsets(), right.GetOffsets(),
 			func(a, b *pb.ZoneOffset) bool { return a.FromMs == b.FromMs && a.OffsetMs == b.OffsetMs })
 }

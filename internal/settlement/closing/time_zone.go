@@ -2,6 +2,7 @@ package closing
 
 import (
 	"context"
+	"slices"
 	"time"
 	_ "time/tzdata" // Every gateway must know the calendar's zone, whatever its machine has installed.
 	"unicode"
@@ -46,6 +47,11 @@ func getTimeZone(state *pb.DayState) (*pb.TimeZone, *pb.Error) {
 	return state.GetTimeZone(), nil
 }
 
+// IsTimeZonePublished takes the state of ledger 1, and reports whether every ledger has stored the calendar's zone.
+func IsTimeZonePublished(first *pb.DayState) bool {
+	return first.GetTimeZoneName() == first.GetTimeZone().GetName() && !first.GetTimeZone().GetIsPartial()
+}
+
 // publishTimeZone has ledger 1 store the calendar's offsets and paying schedule, and copies their revision to each other
 // ledger that has answered. Unless reloadsOffsets, it keeps stored offsets that differ from this machine's data.
 func (c *Calendar) publishTimeZone(ctx context.Context, environment Environment, reloadsOffsets bool) *pb.Error {
@@ -66,8 +72,12 @@ func (c *Calendar) publishTimeZone(ctx context.Context, environment Environment,
 			current = loaded
 		}
 	}
-	if first.Schedule.GetPayDue() && c.minVersion >= machine.VersionAwaitedCloses {
-		current.PayingSchedule = first.Schedule
+	if c.minVersion >= machine.VersionAwaitedCloses {
+		lacksRevision := func(state *pb.DayState) bool { return state.GetTimeZone().GetRevision() != zone.GetRevision() }
+		current.IsPartial = current.Name != zone.GetName() || zone.GetIsPartial() && slices.ContainsFunc(c.States, lacksRevision)
+		if first.Schedule.GetPayDue() {
+			current.PayingSchedule = first.Schedule
+		}
 	}
 	if !calendar.HasEqualRules(current, zone) {
 		for _, state := range c.States {

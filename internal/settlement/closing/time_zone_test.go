@@ -120,11 +120,25 @@ func TestStoredOffsetsApplyUntilAGatewayStartsWithOtherData(t *testing.T) {
 	f := newFixture(t)
 	f.applyText(1, `day {set_schedule {request_id: "zone" time_zone: "Asia/Tokyo"}}`)
 	f.advanceCloses()
-	f.applyText(1, `day {store_time_zone {name: "Asia/Tokyo" revision: 2 offsets {offset_ms: 3600000}}}`,
+	f.applyText(1, `day {store_time_zone {name: "Asia/Tokyo" revision: 3 offsets {offset_ms: 3600000}}}`,
 		`day {store_time_zone {name: "Asia/Tokyo" revision: 1}}`)
 	f.advanceCloses()
 	f.requireDueOffset(-time.Hour)
 	f.closer = closing.NewCloser(f, "gateway-2")
 	f.advanceCloses()
 	f.requireDueOffset(-9 * time.Hour)
+}
+
+func TestZoneIsPublishedOnlyOnceEveryLedgerHasIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	outage := f.startStandbyOutage(2)
+	f.applyText(1, `day {set_schedule {request_id: "zone" time_zone: "Asia/Tokyo"}}`)
+	for _, downLedger := range []uint32{2, 0} {
+		outage.downLedger = downLedger
+		_ = outage.advanceBeyondLedgerWait()
+		if first := f.readCalendar().States[0]; closing.IsTimeZonePublished(first) != (downLedger == 0) {
+			t.Errorf("down_ledger=%d leaves is_partial=%t", downLedger, first.TimeZone.GetIsPartial())
+		}
+	}
 }

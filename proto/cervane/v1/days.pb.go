@@ -580,8 +580,10 @@ type TimeZone struct {
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// From version 8 on: the time and the weekdays of a schedule with pay_due, so that every ledger expects its closes.
 	PayingSchedule *CloseSchedule `protobuf:"bytes,4,opt,name=paying_schedule,json=payingSchedule,proto3" json:"paying_schedule,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 8 on, on ledger 1: a ledger may still have another name.
+	IsPartial     bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimeZone) Reset() {
@@ -640,6 +642,13 @@ func (x *TimeZone) GetPayingSchedule() *CloseSchedule {
 		return x.PayingSchedule
 	}
 	return nil
+}
+
+func (x *TimeZone) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 // ZoneOffset is local time less UTC, from from_ms until the next offset.
@@ -3238,12 +3247,14 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\"=\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xb0\x01\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xcf\x01\n" +
 	"\bTimeZone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\aoffsets\x18\x02 \x03(\v2\x16.cervane.v1.ZoneOffsetR\aoffsets\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12B\n" +
-	"\x0fpaying_schedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\x0epayingSchedule\"B\n" +
+	"\x0fpaying_schedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\x0epayingSchedule\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\"B\n" +
 	"\n" +
 	"ZoneOffset\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1b\n" +

@@ -2,6 +2,7 @@ package days_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/csv"
 	"encoding/xml"
 	"fmt"
@@ -251,4 +252,27 @@ func TestCloseAndScheduleAreListedOnceAfterFailures(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestChangeOfTimeZoneNeedsEveryLedger(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
+	operator := f.NewClientWithoutRetries(t)
+	setZone := func(name string) error {
+		return apitest.GetError(operator.SetCloseSchedule(ctx, &pb.SetCloseScheduleRequest{RequestId: rand.Text(), TimeZone: name}))
+	}
+	require.NoError(t, setZone("Asia/Tokyo"))
+	restartLedger := f.KillNodes("ledger/3")
+	apitest.ExpectError(t, setZone("Europe/London"), apierror.Unavailable, "needs every ledger")
+	require.NoError(t, setZone("Asia/Tokyo"))
+	restartLedger()
+	clustertest.WaitUntil(t, func() error { return setZone("America/New_York") })
+	post := apitest.NewPost(3, "alice", "dated", "bob", 1)
+	post.GetPost().ValueDate = "2099-01-01"
+	f.ApplyWrites(t, post)
+	debt, err := f.Operator.GetObligation(ctx, &pb.GetObligationRequest{Ledger: 3, Debtor: "alice", Id: "dated"})
+	require.NoError(t, err)
+	if expected := time.Date(2099, 1, 1, 5, 0, 0, 0, time.UTC).UnixMilli(); debt.DueAtMs != expected {
+		t.Errorf("due_at_ms=%d, expected %d", debt.DueAtMs, expected)
+	}
 }
