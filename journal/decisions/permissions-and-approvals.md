@@ -24,7 +24,7 @@ Posting a trade at first needed only `post`. It now needs `funds` too, like an u
 | The close | The member has until the cut-off to cancel or hold the debt, unless it has been confirmed |
 | A trade | Nothing: an accomplice matches any rate, and it settles within a second |
 
-A fifth permission for trades would separate nothing, since such a trade equals a transfer. Cancelling one spends nothing, and needs `post`.
+A fifth permission for trades would separate nothing, since such a trade equals a transfer. Cancelling one spends nothing, and needs `post`; taking a cancellation back needs `funds` too.
 
 A token that a member issues has its issuer's epoch and names it as an ancestor, and the registry is not asked to admit the member. So a token that is being revoked
 cannot renew itself through a child. The child ends no later than its issuer's renewals, and so the ledgers need to keep its revocation only that long.

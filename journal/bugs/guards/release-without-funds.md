@@ -1,0 +1,11 @@
+# A token without `funds` triggered an urgent payment
+
+**Found by** an independent test of the money rules.
+
+**Symptom.** A `read,post` token released the hold of an urgent debt, which the ledger paid at once from the cash reserve.
+
+**Cause.** Only the amendment checked the permission.
+
+**Fix.** The table's column `urgency` covers both. A creditor still releases its own hold with `post`.
+
+**Test.** `TestTokenWithoutFundsTriggersNoPayment`.
