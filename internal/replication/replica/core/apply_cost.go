@@ -58,6 +58,8 @@ func (u *applyUsage) exceedsBacklog(limit time.Duration) bool {
 type applyCosts struct {
 	total   applyUsage
 	byOwner map[uint64]applyUsage
+	// entryOverhead is that of the last answered command.
+	entryOverhead time.Duration
 	// prunedAt is the last time at which the idle owners were removed.
 	prunedAt time.Duration
 }
@@ -79,6 +81,7 @@ func (c *applyCosts) addCommand(now time.Duration, command *Command) {
 func (c *applyCosts) removeCommands(now time.Duration, commands []Command) {
 	for index := range commands {
 		command := &commands[index]
+		c.entryOverhead = command.entryOverhead
 		if c.total.removeCommand(now, command); command.Owner == 0 {
 			continue
 		}
@@ -126,6 +129,7 @@ func (t *applyTimer) finishStep(requestIndex int) {
 func (t *applyTimer) finishEntry() {
 	t.finishStep(machine.NoRequest)
 	for index := range t.commands {
+		t.commands[index].entryOverhead = t.unassigned
 		t.commands[index].applyTime += max(t.unassigned/time.Duration(len(t.commands)), 1)
 	}
 }

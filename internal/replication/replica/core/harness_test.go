@@ -49,6 +49,7 @@ type recordingMachine struct {
 
 func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	m.busyUntil = max(m.busyUntil, m.group.now) + m.entryTime
+	entry.FinishStep(machine.NoRequest)
 	for index, request := range entry.Requests {
 		if string(request.Payload) == costlyPayload {
 			m.busyUntil += costlyApplyTime

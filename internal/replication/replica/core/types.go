@@ -103,8 +103,8 @@ type Command struct {
 	Owner uint64
 	// Done is called once, by the completion of a Task, if the command was admitted.
 	Done func(response []byte, err error)
-	// applyTime is set by the Applier.
-	applyTime time.Duration
+	// The Applier sets applyTime, and entryOverhead to the time of the entry that belongs to no single command.
+	applyTime, entryOverhead time.Duration
 }
 
 func (c *Command) countBytes() int { return len(c.Request.Payload) + commandOverheadBytes }
