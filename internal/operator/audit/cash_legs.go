@@ -113,7 +113,7 @@ func (l *ledgerAudit) checkMissingTradeLegs() {
 			missingCount++
 		}
 	}
-	if missingCount > 0 {
+	if missingCount = max(missingCount, l.halfPaidTradeCount); missingCount > 0 {
 		l.addViolation(checkDebt, `trade_count=%d still have pending slices without a leg; see "cervane trade list", `+
 			`and after an accepted loss run "cervane cluster complete-legs ledger-%d"`, missingCount, l.ledger)
 	}
@@ -126,6 +126,7 @@ func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
 		l.checkCashLegConsent(event)
 	}
 	l.applyProviderLeg(event, previous)
+	l.tradeWatch.addLeg(event.Leg)
 	if purpose.TradeId == "" || l.ledger != slices.Min(event.Terms.Ledgers) {
 		return
 	}

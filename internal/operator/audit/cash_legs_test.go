@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // addMatchedTrade funds and reports a trade in two slices: p0 pays 100 on ledger 1, and p1 pays 80 on ledger 2.
@@ -151,6 +153,50 @@ func TestSlicesThatALossLeftPendingNeedTheirLeg(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
+}
+
+func TestListedTradeWithPendingSlicesNeedsALeg(t *testing.T) {
+	t.Parallel()
+	for _, legState := range []string{"missing", "open", "ended during the reading"} {
+		h := newTestHistory()
+		trade := h.addMatchedTrade(func(*pb.Trade) {})
+		var openLegs []*pb.OpenLeg
+		switch legState {
+		case "open":
+			openLegs = append(openLegs, &pb.OpenLeg{Leg: swap.BuildTradeSwap("swap", trade, 1).Legs[0]})
+		case "ended during the reading":
+			h.settleTradeLegs("swap", trade, func([]*pb.Leg) {}, refunded, refunded)
+		}
+		auditor := New(h.config)
+		auditor.WatchTradeLegs(1)
+		h.feedAuditors(false, auditor)
+		auditor.ObserveOpenTrades(1, []*pb.Trade{trade}, openLegs)
+		if report := auditor.Finish(h.nowMS); report.Passed != (legState != "missing") {
+			t.Errorf("a leg that is %s gives error=%v, expected one only for a missing leg", legState, report.GetError())
+		}
+	}
+}
+
+// An account's event does not tell whether its provider_limit was set again, which starts the provided sum anew.
+func TestKnownIssueAuditFindsExcessOverProviderLimitAfterAnAccountEvent(t *testing.T) {
+	t.Parallel()
+	const requester, provider = pb.MoveRole_MOVE_ROLE_REQUESTER, pb.MoveRole_MOVE_ROLE_PROVIDER
+	h := newTestHistory()
+	h.addTransfer(1, "deposit", issuer, "p0", 1000)
+	h.addTransfer(2, "deposit", issuer, "p1", 1000)
+	for index := range int64(2) {
+		// The second update changes only the reserve.
+		h.addSettings("p0", &pb.AccountSettings{ProviderLimit: new(int64(100)), CashReserve: &index})
+		h.settleCashLegs(fmt.Sprint("move-", index), []*pb.Leg{
+			swap.NewCashLeg(1, "p0", "p1", 100, &pb.LegPurpose{PayerRole: provider, PayeeRole: requester}),
+			swap.NewCashLeg(2, "p1", "p0", 100, &pb.LegPurpose{PayerRole: requester, PayeeRole: requester}),
+		}, claimed, claimed)
+	}
+	var err error
+	if h.runAudit(false).Passed {
+		err = errors.New("the audit has passed with provided=200 and provider_limit=100")
+	}
+	knownissue.ExpectFailure(t, "has passed", err)
 }
 
 func TestClosedTradeMustNotOpenAgain(t *testing.T) {

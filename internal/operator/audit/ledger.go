@@ -36,7 +36,10 @@ type ledgerAudit struct {
 	obligations obligationTable
 	order       debtOrder
 	trades      largeTable[trade]
-	openLegs    openLegTable
+	tradeWatch  tradeWatch `checkpoint:"-"`
+	// halfPaidTradeCount is the result of ObserveOpenTrades.
+	halfPaidTradeCount int `checkpoint:"-"`
+	openLegs           openLegTable
 	// highestNamedLedger is the highest ledger in the terms of any leg.
 	highestNamedLedger uint32
 	// setOffBalances is +1 for each leg whose funding was withheld from its

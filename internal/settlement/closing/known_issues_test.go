@@ -2,6 +2,7 @@ package closing_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -73,4 +74,36 @@ func TestKnownIssueLostProposalGivesNoSecondClose(t *testing.T) {
 			knownissue.ExpectFailure(t, "date=2027-01-04, expected a date after 2027-01-05", err)
 		})
 	}
+}
+
+// See journal/decisions/close-without-a-ledger.md.
+func TestKnownIssueFirstDayClosesWithoutALedgerOfItsCurrency(t *testing.T) {
+	f := newFixture(t)
+	outage := f.startOutage(2)
+	f.closer = closing.NewCloser(singleCurrencyEnvironment{outage}, "gateway-1")
+	if err := outage.closeReachableLedgers(monday); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if phase := f.readCalendar().States[0].FindDay(monday).Phase; phase != pb.DayClosed {
+		err = fmt.Errorf("ledger=1 has phase=%s, expected %s", phase, pb.DayClosed)
+	}
+	knownissue.ExpectFailure(t, "FENCED", err)
+}
+
+// See journal/decisions/close-drains-legs.md.
+func TestKnownIssueLedgerInDoubtSharesCyclesWithAClosedOne(t *testing.T) {
+	f := newFixture(t)
+	outage := f.startOutage(0)
+	f.applyText(2, `set_paused {request_id: "pause" paused: true}`)
+	f.lockLeg(1, "in doubt", 0, 30)
+	if err := outage.closeReachableLedgers(monday); err != nil {
+		t.Fatal(err)
+	}
+	f.applyText(2, `set_paused {request_id: "resume" paused: false}`)
+	var err error
+	if state := f.lockLeg(2, "shared", slices.Min(outage.ledgerBusinessDates), 1); state != pb.LegLocked {
+		err = fmt.Errorf("a funded leg on ledger=2 has state=%s, expected %s", state, pb.LegLocked)
+	}
+	knownissue.ExpectFailure(t, "REFUSED", err)
 }

@@ -16,15 +16,19 @@ const (
 	maxConcurrentLedgers = 2
 	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
 	maxShardWaitMS = 60_000
+	// initialRetryDelayMS follows an error such as a full disk. It doubles with each further one, because an attempt may
+	// store blocks, which stay in the archive.
+	initialRetryDelayMS = 5 * 60_000
 	// unknownHorizon is a result of listHorizons.
 	unknownHorizon = math.MaxInt64
 )
 
-// statementFailure keeps the closer from building the statements of date again: for good after err, which is not
-// retryable, or else until awaitedLedger has a known horizon.
+// statementFailure keeps the closer from building the statements of date again: until retryAtMS after err, which
+// is not retryable, or else until awaitedLedger has a known horizon.
 type statementFailure struct {
-	date, awaitedLedger uint32
-	err                 *pb.Error
+	date, awaitedLedger     uint32
+	retryAtMS, retryDelayMS int64
+	err                     *pb.Error
 }
 
 // finishDays fences the first of unclosed that needs it, and has each ledger seal its next day. It requires that
@@ -103,7 +107,8 @@ func (c *Closer) listHorizons(calendar *Calendar, day *pb.LedgerDay) []int64 {
 // sealDay takes the ledger's record of its first day that is not closed. It does nothing while that has an open leg.
 func (c *Closer) sealDay(ctx context.Context, calendar *Calendar, ledger uint32, day *pb.LedgerDay) *pb.Error {
 	failure, horizonsMS := &c.failures[ledger-1], c.listHorizons(calendar, day)
-	if failure.date == day.Date && (failure.err != nil || horizonsMS[failure.awaitedLedger-1] == unknownHorizon) {
+	if failure.date == day.Date &&
+		(calendar.timeMS < failure.retryAtMS || failure.awaitedLedger != 0 && horizonsMS[failure.awaitedLedger-1] == unknownHorizon) {
 		return failure.err
 	}
 	if horizonsMS[ledger-1] == unknownHorizon {
@@ -125,9 +130,13 @@ func (c *Closer) sealDay(ctx context.Context, calendar *Calendar, ledger uint32,
 		*failure = statementFailure{date: day.Date, awaitedLedger: awaitedLedger}
 	}
 	if err != nil && !err.Retryable {
-		err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are not built again until the "+
-			"gateway restarts: %s", swap.FormatDate(day.Date), ledger, err.Message)
-		*failure = statementFailure{date: day.Date, err: err}
+		delayMS := int64(initialRetryDelayMS)
+		if failure.date == day.Date {
+			delayMS = max(delayMS, 2*failure.retryDelayMS)
+		}
+		err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are built again after %d minutes or a restart of the gateway: %s",
+			swap.FormatDate(day.Date), ledger, delayMS/60_000, err.Message)
+		*failure = statementFailure{date: day.Date, retryAtMS: calendar.timeMS + delayMS, retryDelayMS: delayMS, err: err}
 	}
 	return err
 }

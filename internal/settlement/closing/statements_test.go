@@ -99,6 +99,24 @@ func TestStatementsAreBuiltAgainOnlyAfterRetryableError(t *testing.T) {
 	}
 }
 
+func TestStatementsAreBuiltOnceTheCauseOfAnErrorHasEnded(t *testing.T) {
+	f, injected := newFixture(t), pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "the disk is full")
+	f.applyText(1, `day {advance {date: 20822 ledger_count: 2}}`)
+	f.closer = closing.NewCloser(interceptingEnvironment{f, func(_ uint32, command *pb.DayCommand) *pb.Error {
+		if command.GetStoreBlocks() != nil {
+			return injected
+		}
+		return nil
+	}}, "gateway-1")
+	for range 10 {
+		_, _ = f.closer.AdvanceCloses(t.Context())
+	}
+	injected = nil
+	f.runUntil(f.timeMS + 5*60_000)
+	f.advanceCloses()
+	f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+}
+
 // silentShardEnvironment has one shard, whose queries time out and take the ledgers' clocks 5 s forward.
 type silentShardEnvironment struct{ *fixture }
 

@@ -67,6 +67,10 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	trades, err := f.readOpenTrades(ctx, finalStatus)
+	if err != nil {
+		return nil, err
+	}
 	readable, err = f.readLastEvents(ctx, readable)
 	if err != nil {
 		return nil, err
@@ -78,6 +82,7 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 		}
 		f.auditor.ObserveFinalState(ledger.Status, accounts[index])
 		f.auditor.ObserveLedgerLosses(uint32(index+1), ledger.Replicas)
+		f.auditor.ObserveOpenTrades(uint32(index+1), trades[index].pending, trades[index].legs)
 		accounts[index] = f.auditor.AdvanceAccounts(uint32(index+1), accounts[index])
 		if f.options.Reread {
 			rereads.Go(func() error { return f.rereadLedger(ctx, uint32(index+1)) })
