@@ -11,6 +11,7 @@
 - [Fewer bytes for a posting](bytes-for-a-posting.md)
 - [One calendar for value dates and closes](calendar-time-zone.md)
 - [One form of leg for moves and trades](cash-legs.md)
+- [A paying cut-off waits for the ledger's open legs](close-drains-legs.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
 - [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)

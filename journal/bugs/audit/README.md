@@ -5,6 +5,7 @@
 - [After a shard's loss, the audit fails a repeated outcome](audit-fails-repeated-outcome.md)
 - [The audit failed an outcome that a gateway had given in time](audit-fails-timely-outcome.md)
 - [The audit failed an outcome that a ledger's outage explained](audit-ignores-late-answer.md)
+- [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md)
 - [While a ledger was down, the audit passed without an open day's older history](audit-omits-open-day.md)
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)
