@@ -297,6 +297,10 @@ const (
 )
 
 // The work of an entry, and overload.
+const (
+	// VersionPacedIntradayRounds: the budget of the intraday rounds follows the ledger's time instead of its entries.
+	VersionPacedIntradayRounds = 8
+)
 
 // Replication, the log archive and backups.
 

@@ -16,10 +16,34 @@ import (
 // intradayDebtCount debts take a round about 50 ms. It may also pay as many as its entry has posted. Only tests change it.
 var intradayDebtCount = 10_000
 
+const (
+	// A spent budget is whole again after budgetPeriodMS, so a backlog of payments takes about half of the ledger's time.
+	budgetPeriodMS = 100
+	// Each round has at least intradayDebtCount / minBudgetDivisor.
+	minBudgetDivisor = 50
+)
+
+// roundBudget is the ledger time at which a round may pay intradayDebtCount debts again. A budget for each entry would
+// let one deposit put a whole round into every entry of a commit delay.
+type roundBudget int64
+
+func (b roundBudget) getDebtCount(timeMS int64) int {
+	spentCount := int(max(int64(b)-timeMS, 0)) * intradayDebtCount / budgetPeriodMS
+	return max(intradayDebtCount-spentCount, intradayDebtCount/minBudgetDivisor, 1)
+}
+
+func (b *roundBudget) chargePayments(timeMS int64, paymentCount int) {
+	if spentMS := int64(paymentCount * budgetPeriodMS / intradayDebtCount); spentMS > 0 {
+		*b = roundBudget(min(max(int64(*b), timeMS)+spentMS, timeMS+budgetPeriodMS))
+	}
+}
+
 // intradayPayments is the state of those rounds. pb.IntradayPayments documents the fields.
 type intradayPayments struct {
 	// debtors is nil until it has an account. pending lacks the changedDebtors of the partitions' indexes.
 	debtors, urgentDebtors, pending clearing.AccountSet
+	// budget is charged with the payments of urgentBudget too.
+	urgentBudget, budget roundBudget
 }
 
 // addIntradayDebtor follows each opt-in of an account, and precedes its first urgent debt.
@@ -84,9 +108,15 @@ func (l *Ledger) runIntradayRound() {
 	pending := &l.intraday.pending
 	l.debts.TakeChangedDebtors(book.kind, pending)
 	urgent := pending.ExtractSet(l.intraday.urgentDebtors)
-	book.payRound(&urgent, intradayDebtCount)
+	state, postCount := &l.intraday, l.debts.GetEntryPostCount()
+	book.payRound(&urgent, min(state.urgentBudget.getDebtCount(l.timeMS)+postCount, intradayDebtCount))
+	urgentCount := book.paymentCount
 	pending.AddSet(urgent)
-	book.payRound(pending, max(intradayDebtCount-book.paymentCount, 1)+l.debts.GetEntryPostCount())
+	book.payRound(pending, max(state.budget.getDebtCount(l.timeMS)-urgentCount, 1)+postCount)
+	if l.version >= machine.VersionPacedIntradayRounds {
+		state.urgentBudget.chargePayments(l.timeMS, urgentCount-postCount)
+		state.budget.chargePayments(l.timeMS, book.paymentCount-postCount)
+	}
 	l.totals.intradayPaymentCount += uint64(book.paymentCount)
 }
 
@@ -99,13 +129,17 @@ func (l *Ledger) encodeIntradayPayments() *pb.IntradayPayments {
 	l.debts.AddChangedDebtors(debts.IndexIntraday, &pending)
 	return &pb.IntradayPayments{
 		Debtors: l.intraday.debtors.CloneTrimmed(), UrgentDebtors: l.intraday.urgentDebtors.CloneTrimmed(),
-		PendingAccounts: pending.CloneTrimmed(),
+		PendingAccounts:         pending.CloneTrimmed(),
+		UrgentBudgetRenewedAtMs: int64(l.intraday.urgentBudget), BudgetRenewedAtMs: int64(l.intraday.budget),
 	}
 }
 
 // loadIntradayPayments follows the loading of every account and obligation. message may be nil.
 func (l *Ledger) loadIntradayPayments(message *pb.IntradayPayments) {
-	l.intraday = intradayPayments{debtors: message.GetDebtors(), urgentDebtors: message.GetUrgentDebtors(), pending: message.GetPendingAccounts()}
+	l.intraday = intradayPayments{
+		debtors: message.GetDebtors(), urgentDebtors: message.GetUrgentDebtors(), pending: message.GetPendingAccounts(),
+		urgentBudget: roundBudget(message.GetUrgentBudgetRenewedAtMs()), budget: roundBudget(message.GetBudgetRenewedAtMs()),
+	}
 	for number := range int32(l.accounts.GetCount()) {
 		if l.intraday.debtors.HasAccount(number) {
 			l.getDebts(number).AddIntradayDebtor(number)

@@ -167,6 +167,34 @@ func TestUrgentDebtWaitsForNoBacklog(t *testing.T) {
 	}
 }
 
+func TestBacklogOfPaymentsFollowsTheTimeAndNotTheEntries(t *testing.T) {
+	t.Parallel()
+	const debtCount, entryCount, entryIntervalMS = 35_000, 10, 10
+	for version, expectedCount := range map[uint8]uint64{
+		machine.VersionPacedIntradayRounds - 1: debtCount, machine.VersionPacedIntradayRounds: 20_000,
+	} {
+		for _, isUrgent := range []bool{false, true} {
+			f := newFixture(t)
+			f.version = version
+			var posts []any
+			for index := range debtCount {
+				posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: "bob", Amount: 1, Urgent: isUrgent})
+			}
+			f.applyEntry(buildRequest(posts))
+			f.updateSettings("alice", true, 0)
+			f.depositFunds("alice", debtCount)
+			f.restartLedger()
+			for range entryCount {
+				f.advanceTo(f.timeMS + entryIntervalMS)
+			}
+			// The round of the routine debtors pays at least one debt in each entry.
+			if count := f.ledger.GetStatus().IntradayPaymentCount; count < expectedCount || count > expectedCount+1+entryCount {
+				t.Errorf("version=%d and is_urgent=%t give %d payments, expected %d", version, isUrgent, count, expectedCount)
+			}
+		}
+	}
+}
+
 // A rebuilt queue allocates for each debt of its debtor, so the allocated bytes measure the work without a clock.
 func TestSmallCommandsDoNotReadEveryDebtOfADebtor(t *testing.T) {
 	const debtCount, repetitionCount = 50_000, 20

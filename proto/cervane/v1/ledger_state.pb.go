@@ -417,8 +417,11 @@ type IntradayPayments struct {
 	PendingAccounts []uint64 `protobuf:"fixed64,2,rep,packed,name=pending_accounts,json=pendingAccounts,proto3" json:"pending_accounts,omitempty"`
 	// The accounts that have ever posted an urgent debt.
 	UrgentDebtors []uint64 `protobuf:"fixed64,3,rep,packed,name=urgent_debtors,json=urgentDebtors,proto3" json:"urgent_debtors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ledger times at which the rounds of urgent debtors, and of all debtors, have their whole budget again.
+	UrgentBudgetRenewedAtMs int64 `protobuf:"varint,4,opt,name=urgent_budget_renewed_at_ms,json=urgentBudgetRenewedAtMs,proto3" json:"urgent_budget_renewed_at_ms,omitempty"`
+	BudgetRenewedAtMs       int64 `protobuf:"varint,5,opt,name=budget_renewed_at_ms,json=budgetRenewedAtMs,proto3" json:"budget_renewed_at_ms,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *IntradayPayments) Reset() {
@@ -470,6 +473,20 @@ func (x *IntradayPayments) GetUrgentDebtors() []uint64 {
 		return x.UrgentDebtors
 	}
 	return nil
+}
+
+func (x *IntradayPayments) GetUrgentBudgetRenewedAtMs() int64 {
+	if x != nil {
+		return x.UrgentBudgetRenewedAtMs
+	}
+	return 0
+}
+
+func (x *IntradayPayments) GetBudgetRenewedAtMs() int64 {
+	if x != nil {
+		return x.BudgetRenewedAtMs
+	}
+	return 0
 }
 
 type PeerSnapshot struct {
@@ -746,11 +763,13 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
-	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"~\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"\xed\x01\n" +
 	"\x10IntradayPayments\x12\x18\n" +
 	"\adebtors\x18\x01 \x03(\x06R\adebtors\x12)\n" +
 	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\x12%\n" +
-	"\x0eurgent_debtors\x18\x03 \x03(\x06R\rurgentDebtors\"|\n" +
+	"\x0eurgent_debtors\x18\x03 \x03(\x06R\rurgentDebtors\x12<\n" +
+	"\x1burgent_budget_renewed_at_ms\x18\x04 \x01(\x03R\x17urgentBudgetRenewedAtMs\x12/\n" +
+	"\x14budget_renewed_at_ms\x18\x05 \x01(\x03R\x11budgetRenewedAtMs\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +

@@ -491,6 +491,16 @@ func (m *IntradayPayments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BudgetRenewedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetRenewedAtMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.UrgentBudgetRenewedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UrgentBudgetRenewedAtMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.UrgentDebtors) > 0 {
 		for iNdEx := len(m.UrgentDebtors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -899,6 +909,12 @@ func (m *IntradayPayments) SizeVT() (n int) {
 	}
 	if len(m.UrgentDebtors) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UrgentDebtors)*8)) + len(m.UrgentDebtors)*8
+	}
+	if m.UrgentBudgetRenewedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UrgentBudgetRenewedAtMs))
+	}
+	if m.BudgetRenewedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetRenewedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2346,6 +2362,44 @@ func (m *IntradayPayments) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UrgentDebtors", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UrgentBudgetRenewedAtMs", wireType)
+			}
+			m.UrgentBudgetRenewedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UrgentBudgetRenewedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetRenewedAtMs", wireType)
+			}
+			m.BudgetRenewedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BudgetRenewedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
