@@ -56,6 +56,7 @@
 - [A close follows the day's work](incremental-close.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Every entry ends with a round of payments](intraday-payments.md)
+- [Job leases beside faults](job-leases.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
 - [Where leaders run](leader-preference.md) (known issue)
 - [A ledger's journal](ledger-journal.md)

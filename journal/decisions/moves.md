@@ -23,7 +23,7 @@ A few cents can turn a large cycle of debts across ledgers indefinitely: one run
 **During the day** the same plan runs once a second for the accounts with `always`, and less often while reading the debts takes over 100 ms.
 
 **A repeated request** may choose another provider. So the shard keeps a second used ID with a digest of the request's fields alone, which repeats the verdict after the history has expired.
-Omitting the provider from the submission's own digest would have changed markers and outcomes without a shard.
+Gateways [mark and compare](../bugs/moves/repeated-move-conflicts.md) a move by that digest too.
 
 **The audit** recomputes each provider's sum from the legs. An account's event does not say whether an equal limit was set again, so it then keeps the lower of the sum and 0. It can miss an excess, but reports no false one.
 

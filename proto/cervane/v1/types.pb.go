@@ -2200,7 +2200,7 @@ func (x *LegStatus) GetPayeeSuspended() bool {
 // CycleSubmission asks for one cycle to be settled.
 type CycleSubmission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The client's ID. The prefix "finder/" is reserved for the finder.
+	// The client's ID. The prefixes "finder/", "$move/" and "$trade/" are reserved.
 	SubmissionId string `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	Amount       int64  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	Legs         []*Leg `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`

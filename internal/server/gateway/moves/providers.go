@@ -21,6 +21,7 @@ func (s *Service) selectProvider(ctx context.Context, submissionID string, reque
 	if err != nil {
 		return "", false, err
 	}
+	hasHolds := to.CheckVersion(machine.VersionProviderHolds) == nil
 	for range maxHoldAttempts {
 		book, errs := readSummaries(ctx, []*groupclient.Ledger{from, to})
 		if err := apierror.GetFirst(errs...); err != nil {
@@ -33,7 +34,7 @@ func (s *Service) selectProvider(ctx context.Context, submissionID string, reque
 			}
 		}
 		candidates := moves.ListProviders(book, request, maxCandidateCount)
-		if !isFunded || to.CheckVersion(machine.VersionProviderHolds) != nil {
+		if !isFunded || !hasHolds {
 			return append(candidates, "")[0], false, nil
 		}
 		// Without candidates, the command still finds the hold of an earlier attempt of this request.
