@@ -64,10 +64,10 @@ and that no close begins while ledger 2 and shard 1 are both down.
 
 **Tests.** `standby_test.go` in `internal/settlement/closing`, `TestRivalClosesGiveEveryLedgerTheSameDays` in the simulation, and `TestLedgersCloseWhileLedger1IsDown`.
 
-## Still open
+## After an accepted loss
 
 The decision assumes that no group forgets a proposal. An accepted loss takes two faults, a group's disks and its log archive. The third is an outage of the ledger that has begun the close, before shard 1
-learns of its cut-off. The other ledger and shard 1 can then decide again, unless a reachable ledger has the first day. `TestKnownIssueLostProposalGivesNoSecondClose` has three cases: ledger 2 loses the proposal,
+learns of its cut-off. The other ledger and shard 1 can then decide again, unless a reachable ledger has the first day. `TestLostProposalGivesNoSecondClose` has three cases: ledger 2 loses the proposal,
 shard 1 loses its decision, or only shard 1 keeps an earlier one. A restore does not produce the last: shard 1 gets only a proposal that a ledger has applied, and a backup is a [consistent cut](continuous-backup.md).
 
 | The second decision has | Effect |
@@ -83,3 +83,4 @@ The close moves no money but due payments in any case.
 | Give shard 1 every proposal | Each close would wait for a timeout while shard 1 is down, and a loss on shard 1 would remain. |
 | Shard 1 forgets its decision at a restore | That creates the second case. |
 | After an accepted loss, a group decides no close until it has compared its state with both others | The complete fix. It needs a flag on ledgers and shards, a command that clears it, and a rule that withdraws an orphaned decision of shard 1. Not built. |
+| **The first close after an accepted loss of one of the three needs all three** | Chosen. It is the same comparison, made by the gateway from each group's loss time and the last cut-off, so it needs no state and no version. Shard 1's earlier decision wins. |

@@ -28,6 +28,8 @@ type Calendar struct {
 	completeFromMS []int64
 	fromDate       uint32
 	pausedCount    int
+	// lossTimeMS is the latest loss_accepted_before_ms of ledgers 1 and 2.
+	lossTimeMS int64
 	// minVersion is the lowest version of the rules of the ledgers that have answered.
 	minVersion uint32
 }
@@ -90,11 +92,18 @@ func (c *Calendar) isReachable(ledger uint32) bool {
 	return !slices.Contains(c.UnreachableLedgers, ledger)
 }
 
+// hasSkipped reports whether ledger has begun a later day without date, which it then can never close. A ledger that has
+// lost its data repeats closes from before an added ledger's first one.
+func (c *Calendar) hasSkipped(ledger, date uint32) bool {
+	state := c.States[ledger-1]
+	return date >= c.fromDate && state.FindDay(date) == nil && state.GetLastDay().GetDate() > date
+}
+
 // isActive reports whether the close of date waits for ledger. It does not while the ledger is down, or while an open
 // leg has outlasted the drain before its cut-off of that date or an earlier one.
 func (c *Calendar) isActive(ledger, date uint32) bool {
 	last := c.States[ledger-1].GetLastDay()
-	return c.isReachable(ledger) && (last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
+	return c.isReachable(ledger) && !c.hasSkipped(ledger, date) && (last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
 }
 
 // listActiveLedgers returns the ledgers up to ledgerCount for which isActive holds.
@@ -175,6 +184,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		if calendar.leadLedger == 0 && result != nil && (index == 0 || result.Day.GetState().GetCalendarCopy() != nil) {
 			calendar.leadLedger, calendar.timeMS = uint32(index+1), result.TimeMs
 		}
+		if index < pb.StandbyLedger {
+			calendar.lossTimeMS = max(calendar.lossTimeMS, result.GetLossAcceptedBeforeMs())
+		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
 		}
@@ -215,7 +227,7 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 			merged.Phase = min(merged.Phase, pb.DayCutOff)
 			break
 		}
-		if c.isReachable(uint32(index + 1)) {
+		if ledger := uint32(index + 1); c.isReachable(ledger) && !c.hasSkipped(ledger, date) {
 			merged.Phase = min(merged.Phase, c.States[index].FindDay(date).GetPhase())
 		}
 	}

@@ -33,49 +33,6 @@ func (f *fixture) getRetainedFromMS() int64 {
 	return f.ledgers[0].GetRetainedFromMS()
 }
 
-// In each case, one ledger begins monday and fails before its cut-off. See journal/decisions/close-without-a-ledger.md.
-func TestKnownIssueLostProposalGivesNoSecondClose(t *testing.T) {
-	beginMonday := func(outage *outageEnvironment) {
-		calendar, err := closing.ReadPartialCalendar(outage.t.Context(), outage, monday)
-		if err == nil {
-			_, err = calendar.BeginClose(outage.t.Context(), outage, &pb.LedgerDay{Date: monday})
-		}
-		if err != nil {
-			outage.t.Fatal(err)
-		}
-	}
-	testCases := map[string]func(outage *outageEnvironment){
-		"ledger 2 loses the proposal": func(outage *outageEnvironment) {
-			beginMonday(outage)
-			outage.rollBackLedger(2)
-		},
-		"shard 1 loses the decision": func(outage *outageEnvironment) {
-			outage.downLedger = 2
-			beginMonday(outage)
-			outage.closeProposal = nil
-		},
-		"only shard 1 keeps an earlier decision": func(outage *outageEnvironment) {
-			outage.closeProposal = &pb.CloseProposal{Date: monday + 1, LedgerCount: 2, PayDue: true}
-			beginMonday(outage)
-		},
-	}
-	for name, prepareLoss := range testCases {
-		t.Run(name, func(t *testing.T) {
-			outage := newFixture(t).startStandbyOutage(0)
-			prepareLoss(outage)
-			outage.downLedger = 1
-			// A refusal is a correct result.
-			_ = outage.closeReachableLedgers(monday + 1)
-			outage.downLedger = 0
-			var err error
-			if closeErr := outage.advanceBeyondLedgerWait(); closeErr != nil {
-				err = fmt.Errorf("the closes fail with every ledger reachable: %s", closeErr.Message)
-			}
-			knownissue.ExpectFailure(t, "date=2027-01-04, expected a date after 2027-01-05", err)
-		})
-	}
-}
-
 // See journal/decisions/close-without-a-ledger.md.
 func TestKnownIssueFirstDayClosesWithoutALedgerOfItsCurrency(t *testing.T) {
 	f := newFixture(t)

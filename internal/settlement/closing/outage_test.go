@@ -21,6 +21,9 @@ type outageEnvironment struct {
 	ledgerBusinessDates        []uint32
 	closeProposal              *pb.CloseProposal
 	scheduleSetAtMS            int64
+	// lossTimesMS is indexed by ledger.
+	lossTimesMS     [4]int64
+	shardLossTimeMS int64
 }
 
 var errLedgerDown = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the ledger did not answer")
@@ -31,7 +34,9 @@ func (e *outageEnvironment) QueryLedger(
 	if number == e.downLedger {
 		return nil, errLedgerDown
 	}
-	return e.fixture.QueryLedger(ctx, number, query)
+	result, err := e.fixture.QueryLedger(ctx, number, query)
+	result.LossAcceptedBeforeMs = e.lossTimesMS[number]
+	return result, err
 }
 
 func (e *outageEnvironment) ExecuteOnLedger(
@@ -50,7 +55,7 @@ func (e *outageEnvironment) QueryShard(
 ) (*pb.CoordinatorQueryResult, *pb.Error) {
 	return &pb.CoordinatorQueryResult{Day: &pb.ShardDayStatus{
 		BusinessDate: e.businessDate, LedgerBusinessDates: e.ledgerBusinessDates, LedgerCount: 2, Version: e.shardVersion,
-		CloseProposal: e.closeProposal, ScheduleSetAtMs: e.scheduleSetAtMS,
+		CloseProposal: e.closeProposal, ScheduleSetAtMs: e.scheduleSetAtMS, LossAcceptedBeforeMs: e.shardLossTimeMS,
 	}}, nil
 }
 

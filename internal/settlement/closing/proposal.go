@@ -17,6 +17,7 @@ const arbiterShard = 1
 //
 // Ledger 1, ledger 2 and the arbiter each keep the first proposal for a previous date, and the arbiter gets only a
 // proposal that one of the two ledgers has stored. So if the ledgers agree, the arbiter cannot differ from them.
+// An accepted loss breaks both arguments, so the first close after one needs every group that may have kept a decision.
 func (c *Calendar) decideClose(
 	ctx context.Context, environment Environment, proposal *pb.CloseProposal,
 ) (decided *pb.CloseProposal, isNew bool, err *pb.Error) {
@@ -24,15 +25,48 @@ func (c *Calendar) decideClose(
 	if err != nil || stored.isDecided || stored.LedgerCount < pb.StandbyLedger {
 		return stored.CloseProposal, isNew, err
 	}
+	hasBothLedgers := false
 	if c.leadLedger != pb.StandbyLedger && len(c.States) >= pb.StandbyLedger && c.isReachable(pb.StandbyLedger) {
 		// After an error, the arbiter decides.
 		second, _, err := proposeClose(ctx, environment, pb.StandbyLedger, stored.CloseProposal)
-		if err == nil && (second.isDecided || proto.Equal(second.CloseProposal, stored.CloseProposal)) {
+		isAgreed := err == nil && proto.Equal(second.CloseProposal, stored.CloseProposal)
+		if err == nil && second.isDecided || isAgreed && !c.followsLastCutOff(c.lossTimeMS) {
 			return second.CloseProposal, isNew, nil
 		}
+		if hasBothLedgers = err == nil; isAgreed {
+			decided, err = findEarlierDecision(ctx, environment, stored.CloseProposal)
+			return decided, isNew && proto.Equal(decided, stored.CloseProposal), err
+		}
 	}
-	decided, err = arbitrateClose(ctx, environment, stored.CloseProposal)
+	decided, err = c.arbitrateClose(ctx, environment, stored.CloseProposal, hasBothLedgers)
 	return decided, isNew && proto.Equal(decided, stored.CloseProposal), err
+}
+
+// followsLastCutOff reports whether a group with lossTimeMS may have lost its part in the decision on the next close.
+func (c *Calendar) followsLastCutOff(lossTimeMS int64) bool {
+	for _, state := range c.States {
+		if day := state.FindDay(c.getLastDate()); day.GetCutOffAtMs() != 0 && day.CutOffAtMs < lossTimeMS {
+			return true
+		}
+	}
+	return c.getLastDate() == 0 && swap.HasAcceptedLoss(swap.LedgerView{TimeMS: c.timeMS, LossAcceptedBeforeMS: lossTimeMS})
+}
+
+// findEarlierDecision returns agreed, unless the arbiter has decided on a proposal that a ledger has lost since.
+func findEarlierDecision(ctx context.Context, environment Environment, agreed *pb.CloseProposal) (*pb.CloseProposal, *pb.Error) {
+	status, err := readArbiter(ctx, environment)
+	if err != nil {
+		return nil, newLossError(agreed)
+	}
+	if decided := status.GetCloseProposal(); decided != nil && decided.PreviousDate == agreed.PreviousDate {
+		return decided, nil
+	}
+	return agreed, nil
+}
+
+func newLossError(proposal *pb.CloseProposal) *pb.Error {
+	return newUnavailableError("the close of date=%s is the first since an accepted loss, so it needs ledgers 1 and 2 and shard 1",
+		swap.FormatDate(proposal.Date))
 }
 
 // storedProposal isDecided if the ledger has begun its day. A ledger of version 6 does that with every proposal.
@@ -56,8 +90,13 @@ func proposeClose(
 	return storedProposal{CloseProposal: result.GetDay().GetProposal()}, !result.Duplicate, nil
 }
 
-func arbitrateClose(ctx context.Context, environment Environment, proposal *pb.CloseProposal) (*pb.CloseProposal, *pb.Error) {
+func (c *Calendar) arbitrateClose(
+	ctx context.Context, environment Environment, proposal *pb.CloseProposal, hasBothLedgers bool,
+) (*pb.CloseProposal, *pb.Error) {
 	status, err := readArbiter(ctx, environment)
+	if !hasBothLedgers && c.followsLastCutOff(max(c.lossTimeMS, status.GetLossAcceptedBeforeMs())) {
+		return nil, newLossError(proposal)
+	}
 	// A later business date proves a cut-off after PreviousDate, whose proposal the lead ledger may have lost.
 	if err == nil && status.GetBusinessDate() <= proposal.PreviousDate+1 {
 		if err = environment.ExecuteOnShard(ctx, arbiterShard, &pb.CoordinatorRequest{CloseProposal: proposal}); err == nil {

@@ -84,6 +84,7 @@ func (f *fixture) restartAfterTimeGap(gapMS int64) {
 	for number := range uint32(2) {
 		f.applyPayload(number+1, machine.RoleGateway, nil)
 		f.restartLedger(number + 1)
+		f.applyPayload(number+1, machine.RoleGateway, nil)
 	}
 	f.closer = closing.NewCloser(f, "gateway-1")
 }

@@ -92,6 +92,9 @@ func (c *Closer) listHorizons(calendar *Calendar, day *pb.LedgerDay) []int64 {
 	}
 	byCurrency := map[string]int64{}
 	for index, state := range calendar.States[:day.LedgerCount] {
+		if calendar.hasSkipped(uint32(index+1), day.Date) {
+			continue
+		}
 		horizonMS, currency := int64(unknownHorizon), descriptions[index].Currency
 		if other := state.FindDay(day.Date); other.GetPhase() >= pb.DayFenced {
 			horizonMS = other.CompleteFromMs

@@ -74,7 +74,7 @@ func (m *Machine) prepareDayQuery(date uint32, result *pb.CoordinatorQueryResult
 	result.Day = &pb.ShardDayStatus{
 		BusinessDate: m.businessDate, LedgerBusinessDates: m.ledgerBusinessDates,
 		LedgerCount: uint32(len(m.policy.GetCurrencies())), Version: uint32(m.version),
-		CloseProposal: m.closeProposal, ScheduleSetAtMs: m.scheduleSetAtMS,
+		CloseProposal: m.closeProposal, ScheduleSetAtMs: m.scheduleSetAtMS, LossAcceptedBeforeMs: m.lossAcceptedBeforeMS,
 	}
 	result.OpenDayStartMs = m.openDayStartMS
 	if date == 0 {

@@ -42,7 +42,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 	if state, copied := result.Day.State, l.days.GetCalendarCopy(); copied != nil {
 		state.Schedule, state.ScheduleSetAtMs, state.UnscheduledTimeZone = copied.Schedule, copied.ScheduleSetAtMs, copied.UnscheduledTimeZone
 	}
-	result.Day.AnnouncedLedgerCount = l.inheritance.announcedLedgerCount
+	result.Day.AnnouncedLedgerCount, result.LossAcceptedBeforeMs = l.inheritance.announcedLedgerCount, l.lossAcceptedBeforeMS
 	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
 	result.Day.IsPausedWithoutLease, result.Day.Version = l.paused && l.resumeAtMS == 0, uint32(l.version)
 	maxLeadMS := l.retention.maxLeadMS

@@ -3119,8 +3119,10 @@ type ShardDayStatus struct {
 	// As in CoordinatorRequest.
 	CloseProposal   *CloseProposal `protobuf:"bytes,6,opt,name=close_proposal,json=closeProposal,proto3" json:"close_proposal,omitempty"`
 	ScheduleSetAtMs int64          `protobuf:"varint,7,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in LedgerQueryResult.
+	LossAcceptedBeforeMs int64 `protobuf:"varint,30,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardDayStatus) Reset() {
@@ -3198,6 +3200,13 @@ func (x *ShardDayStatus) GetCloseProposal() *CloseProposal {
 func (x *ShardDayStatus) GetScheduleSetAtMs() int64 {
 	if x != nil {
 		return x.ScheduleSetAtMs
+	}
+	return 0
+}
+
+func (x *ShardDayStatus) GetLossAcceptedBeforeMs() int64 {
+	if x != nil {
+		return x.LossAcceptedBeforeMs
 	}
 	return 0
 }
@@ -3471,7 +3480,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\bR\x0fhasPaymentsLeft\x12\x18\n" +
 	"\aversion\x18\v \x01(\rR\aversion\x125\n" +
 	"\bproposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\bproposal\x124\n" +
-	"\x16announced_ledger_count\x18\x1f \x01(\rR\x14announcedLedgerCount\"\xc7\x02\n" +
+	"\x16announced_ledger_count\x18\x1f \x01(\rR\x14announcedLedgerCount\"\xfe\x02\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
@@ -3479,7 +3488,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x15ledger_business_dates\x18\x04 \x03(\rR\x13ledgerBusinessDates\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\rR\aversion\x12@\n" +
 	"\x0eclose_proposal\x18\x06 \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12+\n" +
-	"\x12schedule_set_at_ms\x18\a \x01(\x03R\x0fscheduleSetAtMs*}\n" +
+	"\x12schedule_set_at_ms\x18\a \x01(\x03R\x0fscheduleSetAtMs\x125\n" +
+	"\x17loss_accepted_before_ms\x18\x1e \x01(\x03R\x14lossAcceptedBeforeMs*}\n" +
 	"\bDayPhase\x12\x19\n" +
 	"\x15DAY_PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDAY_PHASE_BEGUN\x10\x01\x12\x15\n" +

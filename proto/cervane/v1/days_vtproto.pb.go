@@ -2761,6 +2761,13 @@ func (m *ShardDayStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossAcceptedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossAcceptedBeforeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ScheduleSetAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScheduleSetAtMs))
 		i--
@@ -3987,6 +3994,9 @@ func (m *ShardDayStatus) SizeVT() (n int) {
 	}
 	if m.ScheduleSetAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScheduleSetAtMs))
+	}
+	if m.LossAcceptedBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossAcceptedBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11040,6 +11050,25 @@ func (m *ShardDayStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScheduleSetAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossAcceptedBeforeMs", wireType)
+			}
+			m.LossAcceptedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossAcceptedBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
