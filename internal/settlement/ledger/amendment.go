@@ -34,6 +34,9 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	}
 	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
+		if repeated := l.repeatLostChange(command.Debtor, command.Id, command.Amount, command.Operator); repeated != nil {
+			return repeated
+		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	amount := cmp.Or(command.Amount, target.GetAmount())

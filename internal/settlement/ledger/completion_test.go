@@ -296,6 +296,7 @@ func TestMembersRepeatOnlyThePaymentsThatFundAWaitingLeg(t *testing.T) {
 	transferFunds("dave", "carol", 50, codePaymentsSuspended)
 	transferFunds("carol", "alice", 50, codePaymentsSuspended)
 	transferFunds("alice", "carol", 50, codePaymentsSuspended)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 160}))
 	transferFunds("dave", "carol", 50, codeSuccess)
 	transferFunds("carol", "alice", 50, codeSuccess)
 	payment := &pb.PayObligationCommand{RequestId: "payment", Debtor: "dave", Id: "z"}
@@ -318,4 +319,33 @@ func TestLostLegOfALaterDayIsCompletedWhileTheCopysCloseHasBegun(t *testing.T) {
 	reserve.Terms.BusinessDate = 6
 	f.expectCompletion(buildLostLegs(reserve), unrefused, false)
 	f.expectFunds("bob", 30, 0, 0)
+}
+
+func TestLostChangesAreRepeatedAfterALegHasClosedTheirDebt(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 20})
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "invoice", 30)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.restartLedger()
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "release", Party: "bob", Debtor: "alice", Id: "invoice"})
+	for _, step := range []struct{ amount, expectedRemainder int64 }{{50, 20}, {40, 10}, {30, 0}} {
+		f.requireAccepted(&pb.AmendCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: "invoice", Amount: step.amount})
+		if debt := f.getObligation("alice", "invoice.rest"); debt.GetAmount() != step.expectedRemainder || debt.GetCreditor() != "bob" {
+			t.Errorf("amount=%d leaves remainder={%v}, expected %d for bob", step.amount, debt, step.expectedRemainder)
+		}
+	}
+}
+
+func TestOperatorRepeatsTheVoidThatFundsAWaitingLeg(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(buildWithdrawal("voided", 80))
+	f.requireAccepted(buildWithdrawal("other", 10))
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 30}))
+	f.asOperator("olga").decideWithdrawal("voided", pb.WithdrawalVoided, codeSuccess)
+	f.asOperator("olga").decideWithdrawal("other", pb.WithdrawalVoided, codePaymentsSuspended)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "x", 30)), unrefused, false)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -27,10 +28,15 @@ type waitingLegs struct {
 	isListed bool
 }
 
-// addPairs takes nil too.
+// addPairs takes nil too. A new list keeps the waiting payments, because a chain of them is repeated over several runs.
 func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
-	if list.GetIsFirst() || list != nil && w.cash == nil {
+	if list != nil && w.cash == nil {
 		*w = waitingLegs{cash: map[waitingPair]int64{}, outgoing: map[string]int64{}, incoming: map[string]int64{}}
+	}
+	if list.GetIsFirst() {
+		maps.DeleteFunc(w.cash, func(pair waitingPair, _ int64) bool { return pair.payee != "" })
+		clear(w.outgoing)
+		clear(w.incoming)
 	}
 	for _, pair := range list.GetPairs() {
 		if w.cash[waitingPair{pair.Payer, pair.Payee}] += pair.Cash; pair.Payee != "" {
@@ -67,6 +73,11 @@ func (l *Ledger) getFreeFundsByName(name string) int64 {
 	return 0
 }
 
+// lacksAwaitedFunds reports whether participant cannot make its waiting legs and its waiting payment.
+func (l *Ledger) lacksAwaitedFunds(participant string) bool {
+	return l.getFreeFundsByName(participant) < l.waitingLegs.outgoing[participant]+l.waitingLegs.cash[waitingPair{payer: participant}]
+}
+
 // admitFundingPayment returns nil unless admitsFundingPayments. Each rejection is retryable, because the order in which
 // lost writes are repeated must not use up their IDs. A payer that lacks the funds may afterwards receive them itself.
 func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.LedgerResult {
@@ -74,7 +85,7 @@ func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.Ledg
 	if !l.admitsFundingPayments() {
 		return nil
 	}
-	if l.getFreeFundsByName(payee) >= w.outgoing[payee]+w.cash[waitingPair{payer: payee}] {
+	if !l.lacksAwaitedFunds(payee) {
 		return l.rejectUncompleted()
 	}
 	// An operator can resolve payments that wait for each other.
@@ -83,7 +94,7 @@ func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.Ledg
 		keptFunds = 0
 	}
 	if amount > freeFunds-keptFunds {
-		w.cash[waitingPair{payer: strings.Clone(payer)}] = amount
+		w.cash[waitingPair{payer: strings.Clone(payer)}] = max(amount, w.cash[waitingPair{payer: payer}])
 		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 			"amount=%d exceeds the free funds=%d of payer=%q on ledger=%d, less %d for its lost legs; first repeat the lost payments to it",
 			amount, freeFunds, payer, l.config.ID, keptFunds)

@@ -23,6 +23,9 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 	}
 	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
+		if repeated := l.repeatLostChange(command.Debtor, command.Id, 0, command.Operator); repeated != nil && !command.Held {
+			return repeated
+		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	if target.HasFlag(flag) != command.Held {

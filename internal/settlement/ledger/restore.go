@@ -54,9 +54,13 @@ func (l *Ledger) checkDebtPaymentAllowed(debtor string) *pb.LedgerResult {
 	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(debtor))
 }
 
-// checkDecisionAllowed refuses to void a withdrawal whose confirmation may be lost. A confirmation moves no money.
+// checkDecisionAllowed refuses to void a withdrawal whose confirmation may be lost, unless a waiting leg needs its funds.
+// A confirmation moves no money.
 func (l *Ledger) checkDecisionAllowed(command *pb.DecideWithdrawalRequest) *pb.LedgerResult {
 	if command.State == pb.WithdrawalConfirmed && l.version >= machine.VersionStatedPayouts {
+		return nil
+	}
+	if l.admitsFundingPayments() && l.lacksAwaitedFunds(command.Participant) && l.findWithdrawal(command.Participant, command.Id) != nil {
 		return nil
 	}
 	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Participant))
