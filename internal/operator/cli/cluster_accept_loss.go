@@ -96,16 +96,22 @@ awaits it.`,
 func loadGroupsFromBackup(
 	command *cobra.Command, access *cluster.Access, groups []config.NodeID, flags *backupFlags, address string,
 ) (isLoaded bool, err error) {
-	source, err := flags.findSource(address)
-	if errors.Is(err, errNoBackupLocation) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+	if address == "" {
+		err = access.CheckBackupFile(command.Context())
 	}
-	err = recovery.LoadGroups(command.Context(), access, groups, source, func(group string, copyTime time.Time) {
-		isLoaded = true
-		fmt.Fprintf(command.ErrOrStderr(), "%s has loaded its copy of %s from the backup.\n", group, formatStateTime(copyTime))
-	})
+	var source recovery.Source
+	if err == nil {
+		source, err = flags.findSource(address)
+	}
+	if errors.Is(err, errNoBackupLocation) {
+		fmt.Fprintln(command.ErrOrStderr(), "The cluster has no continuous backup.")
+		return false, nil
+	} else if err == nil {
+		err = recovery.LoadGroups(command.Context(), access, groups, source, func(group string, copyTime time.Time) {
+			isLoaded = true
+			fmt.Fprintf(command.ErrOrStderr(), "%s has loaded its copy of %s from the backup.\n", group, formatStateTime(copyTime))
+		})
+	}
 	if err != nil {
 		return false, fmt.Errorf("%w. Nothing was accepted. --backup names another backup, and --no-backup continues without one", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -57,7 +58,11 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" }), errors.Join(groupErrors...)
+	decisions = slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" })
+	if len(decisions) > 0 {
+		groupErrors = append(groupErrors, a.restoreStoredSettings(ctx))
+	}
+	return decisions, errors.Join(groupErrors...)
 }
 
 // ListLossGroups returns the groups that AcceptLoss concerns with the same arguments.
@@ -175,4 +180,22 @@ func (a *Access) RestoreGroupVersion(ctx context.Context, group config.NodeID) e
 			return fmt.Errorf("raise %s to version=%d: %w", group.GetGroupName(), machine.NewestVersion, cmp.Or(err, ctx.Err()))
 		}
 	}
+}
+
+// CheckBackupFile fails if the operator's directory does not describe the cluster's continuous backup, as in a copy of
+// that directory from before "backup enable".
+func (a *Access) CheckBackupFile(ctx context.Context) error {
+	if a.IsLocal() {
+		return nil
+	}
+	view, err := a.machines.RefreshState(ctx)
+	if err != nil {
+		return fmt.Errorf("ask the machines for the continuous backup: %w", err)
+	}
+	directory := a.layout.getOperatorCredentials()
+	if view.State.SecretDigests[config.BackupFileName] != nil && view.State.ReadCurrentSecret(directory, config.BackupFileName) == nil {
+		return fmt.Errorf("the cluster has a continuous backup that %s does not describe; copy %s/ from the operator's directory "+
+			"that enabled it, or from a controller", filepath.Join(directory, config.BackupFileName), filepath.Base(directory))
+	}
+	return nil
 }

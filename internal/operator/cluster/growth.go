@@ -213,11 +213,16 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 		ids := slices.DeleteFunc(a.orderRestarts(ctx), func(id config.NodeID) bool { return id.Role != role })
 		return a.restartInOrder(ctx, ids, restartTimeout, addition.OnRestarted)
 	}
-	if grown.ShardCount > stored.ShardCount || grown.FinderCount > stored.FinderCount {
+	storeContext, cancel := context.WithTimeout(ctx, addition.NodeTimeout)
+	defer cancel()
+	// After an interruption or a loss of data, other groups may have more than stored, and no group's counts can fall.
+	largest, err := a.readLargestSettings(storeContext, stored)
+	if err != nil {
+		return err
+	}
+	if grown.ShardCount > largest.ShardCount || grown.FinderCount > largest.FinderCount {
 		// A gateway is not ready while its file has any other change that is not stored.
-		storeContext, cancel := context.WithTimeout(ctx, addition.NodeTimeout)
-		defer cancel()
-		if err := a.storeSettings(storeContext, grown.WithoutGrowthSince(stored)); err != nil {
+		if err := a.storeSettings(storeContext, grown.WithoutGrowthSince(largest)); err != nil {
 			return err
 		}
 		if err := restartRole(config.RoleGateway); err != nil {

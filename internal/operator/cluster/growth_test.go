@@ -188,6 +188,32 @@ func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
 	requireSettlement(t, api, "across", [2]uint32{1, 2})
 }
 
+func TestRestartCompletesAnAdditionThatOnlyAnotherGroupHasStored(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, minimalProfile...)
+	ctx, cancel := context.WithCancel(t.Context())
+	addition := newAddition(config.RoleFinder)
+	addition.OnRestarted = func(config.NodeID) { cancel() }
+	_, err := started.AddNodes(ctx, addition)
+	requireErrorContaining(t, err, `complete the addition with "cervane cluster restart"`)
+	request := &pb.ProposeSettingsRequest{Revision: 2, Values: started.Config.Settings.ListStoredValues()}
+	for _, member := range started.Config.ListNodes(config.RoleCoordinator, 1) {
+		// Only the leader accepts it.
+		_, _ = pb.NewAdminServiceClient(started.GetConnection(member.ID)).ProposeSettings(t.Context(), request)
+	}
+	shard := started.NewGroupClient(config.RoleCoordinator, 1)
+	defer shard.Close()
+	clustertest.WaitUntil(t, func() error {
+		if revision := shard.GetSettings(t.Context()).GetRevision(); revision != request.Revision {
+			return fmt.Errorf("revision=%d, expected %d", revision, request.Revision)
+		}
+		return nil
+	})
+	requireNoError(t, started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}))
+	_, err = started.GetStoredSettings(t.Context())
+	requireNoError(t, err)
+}
+
 func TestGrowthOnSeparateHosts(t *testing.T) {
 	t.Parallel()
 	started, api := startDeployment(t, "1 2 3", "", "")

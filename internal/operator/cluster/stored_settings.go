@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -90,6 +92,72 @@ func (a *Access) readStoredSettings(ctx context.Context) (config.Settings, error
 	return a.decodeSettings(group)
 }
 
+// readLargestSettings returns the settings with the most nodes, among stored and those of its groups. It asks an added
+// group only once another has stored it, because a new group starts with the settings of the cluster file.
+func (a *Access) readLargestSettings(ctx context.Context, stored config.Settings) (config.Settings, error) {
+	storedByGroup, err := a.getGroupSettings(ctx, stored.ListGroups())
+	if err != nil {
+		return stored, err
+	}
+	for _, group := range storedByGroup {
+		other, err := a.decodeSettings(group)
+		if err != nil {
+			return stored, err
+		}
+		if len(listAddedIDs(stored, other)) > 0 {
+			return a.readLargestSettings(ctx, other)
+		}
+	}
+	return stored, nil
+}
+
+// restoreStoredSettings gives the latest revision to each serving group that has lost it.
+func (a *Access) restoreStoredSettings(ctx context.Context) error {
+	groups := a.Config.Settings.ListGroups()
+	storedByGroup := concurrent.MapItems(groups, func(id config.NodeID) *pb.GroupSettings {
+		group := a.NewGroupClient(id.Role, id.Group)
+		defer group.Close()
+		return findLeaderSettings(group.GetStatus(ctx))
+	})
+	latest := slices.MaxFunc(storedByGroup, func(left, right *pb.GroupSettings) int { return cmp.Compare(left.GetRevision(), right.GetRevision()) })
+	for index, id := range groups {
+		if own := storedByGroup[index]; own != nil && own.Revision < latest.Revision {
+			if err := a.restoreGroupSettings(ctx, id, own, latest); err != nil {
+				return fmt.Errorf(`%w; restore the settings of %s with "cervane cluster restart"`, err, id.GetGroupName())
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Access) restoreGroupSettings(ctx context.Context, id config.NodeID, own, latest *pb.GroupSettings) error {
+	before, beforeErr := a.decodeSettings(own)
+	after, afterErr := a.decodeSettings(latest)
+	// A group that continues empty starts with the cluster file, which may add nodes that no other group has stored.
+	if err := cmp.Or(beforeErr, afterErr); err != nil || after.CompareWithStored(before) == nil || len(listAddedIDs(after, before)) > 0 {
+		return err
+	}
+	storeContext, cancel := context.WithTimeout(ctx, settingsReadTimeout)
+	defer cancel()
+	err := a.storeGroupSettings(storeContext, id, &pb.ProposeSettingsRequest{Revision: latest.Revision, Values: latest.Values})
+	if err != nil || id.Role != config.RoleCoordinator || after.LedgerCount == before.LedgerCount {
+		return err
+	}
+	// A shard follows the ledgers that it knew at its start.
+	memberIDs := slices.DeleteFunc(a.orderRestarts(ctx), func(member config.NodeID) bool { return getGroupID(member) != getGroupID(id) })
+	return a.restartInOrder(ctx, memberIDs, settingsReadTimeout, func(config.NodeID) {})
+}
+
+// findLeaderSettings returns nil unless the group has a leader that serves.
+func findLeaderSettings(statuses []*pb.MemberStatus) *pb.GroupSettings {
+	for _, member := range statuses {
+		if member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && !member.Fenced && member.Settings != nil {
+			return member.Settings
+		}
+	}
+	return nil
+}
+
 // OpenRunning is Open for a command that acts on the settings of a running
 // cluster: the result's Config has the stored ones.
 func OpenRunning(ctx context.Context, path string) (*Access, error) {
@@ -137,10 +205,8 @@ func (a *Access) waitForGroupSettings(ctx context.Context, id config.NodeID) (*p
 	group := a.NewGroupClient(id.Role, id.Group)
 	defer group.Close()
 	for {
-		for _, member := range group.GetStatus(ctx) {
-			if member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && !member.Fenced && member.Settings != nil {
-				return member.Settings, nil
-			}
+		if stored := findLeaderSettings(group.GetStatus(ctx)); stored != nil {
+			return stored, nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
 			return nil, fmt.Errorf("read the stored settings: %s has no leader: %w",
