@@ -4,16 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/completion"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func newClusterCompleteLegsCommand() *cobra.Command {
@@ -33,12 +36,18 @@ payments that bring its payer the missing funds.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	abandonsLegs := command.Flags().Bool("abandon", false, "let the ledger continue even if legs are missing, which leaves their cycles split")
+	submissionFiles := command.Flags().StringArray("submission", nil,
+		"`file` with the JSON request of a client's SubmitCycle, for a leg that stays DEBT_LOST (repeatable)")
 	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, groupNames []string, access *cluster.Access) error {
 		ledger, isLedger := parseLedgerGroup(groupNames[0])
 		if !isLedger {
 			return fmt.Errorf("group %q: expected a ledger-N of this cluster", groupNames[0])
 		}
-		report, err := completion.CompleteLegs(command.Context(), access, ledger)
+		submissions, err := readSubmissionFiles(*submissionFiles)
+		if err != nil {
+			return err
+		}
+		report, err := completion.CompleteLegs(command.Context(), access, ledger, submissions...)
 		if err != nil && *abandonsLegs && command.Context().Err() == nil {
 			if report == nil {
 				fmt.Fprintf(command.ErrOrStderr(), "The missing legs are unknown: %v.\n", err)
@@ -53,6 +62,21 @@ payments that bring its payer the missing funds.`,
 		return errors.Join(err, printResult(command, report, func(writer io.Writer) { writeCompletionReport(writer, access, report) }))
 	})
 	return command
+}
+
+func readSubmissionFiles(paths []string) (submissions []*pb.CycleSubmission, err error) {
+	for _, path := range paths {
+		submission := &pb.CycleSubmission{}
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = protojson.Unmarshal(content, submission)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--submission %s: %w", path, err)
+		}
+		submissions = append(submissions, submission)
+	}
+	return submissions, nil
 }
 
 func parseLedgerGroup(group string) (ledger uint32, isLedger bool) {
@@ -110,7 +134,7 @@ func writeCompletionReport(writer io.Writer, access *cluster.Access, report *com
 	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n",
 		report.Ledger, report.CompletedLegCount, len(report.MissingLegs)-report.UndoneLegCount)
 	if report.InferredLegCount > 0 {
-		fmt.Fprintf(writer, "%d of them were inferred, and have paid their parties' oldest debts, even one whose hold or cancellation is lost:\n",
+		fmt.Fprintf(writer, "%d of them were inferred, and have paid their parties' oldest debts, even one whose hold or cancellation is lost. A member between two of them is a guess:\n",
 			report.InferredLegCount)
 	}
 	settings := access.Config.Settings.GetLedger(report.Ledger)

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cli"
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -96,4 +97,21 @@ func TestAddedLedgerThatContinuesEmptyInheritsItsControlsAgain(t *testing.T) {
 	if account, err := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 3, Participant: "alice"}); account.GetBalance() != amount {
 		t.Errorf("account={%v} and err=%v, expected balance=%d", account, err, amount)
 	}
+}
+
+func TestGroupsGetBackTheSettingsThatTheyHaveLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	backup := f.createBackup()
+	require.NoError(t, f.runCommand("cluster", "add", "ledger"))
+	f.wipeNodes("archive-1", "ledger/1", "coordinator")
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "coordinator-1", "--backup", backup))
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "ledger-1", "--backup", backup))
+	// This fails while ledger 1 lacks the addition.
+	running, err := cluster.OpenRunning(t.Context(), f.ClusterFile)
+	require.NoError(t, err)
+	running.Close()
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(3, "bob", amount)
+	f.settleCycle(f.postRing("added", []uint32{1, 3}, "alice", "bob"))
 }

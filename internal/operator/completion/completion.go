@@ -40,6 +40,8 @@ type completer struct {
 	ledgers []*groupclient.Ledger
 	shards  []*groupclient.Shard
 	target  *groupclient.Ledger
+	// submissions is keyed by submission ID.
+	submissions map[string]*pb.CycleSubmission
 	// lossStartMS and lossEndMS span the accepted losses of target, on its own clock.
 	lossStartMS, lossEndMS int64
 	// clockDistanceMS bounds the difference between the clocks of two groups.
@@ -78,12 +80,17 @@ func (c *completer) closeClients() {
 // restores the lost restrictions, and lets the ledger move money again. It needs every other group. It may be repeated.
 //
 // It returns both the report and an error while a cycle is split. The ledger then makes only the payments that fund its legs.
-func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32) (*Report, error) {
+// submissions are clients' original requests, which name the debts of cycles that a shard has lost too.
+func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, submissions ...*pb.CycleSubmission) (*Report, error) {
 	c, err := newCompleter(access, ledger)
 	if err != nil {
 		return nil, err
 	}
 	defer c.closeClients()
+	c.submissions = map[string]*pb.CycleSubmission{}
+	for _, submission := range submissions {
+		c.submissions[submission.SubmissionId] = submission
+	}
 	if err := c.prepareTarget(ctx); err != nil {
 		return nil, err
 	}
@@ -169,8 +176,11 @@ func (c *completer) completeLostCycles(ctx context.Context) (*Report, []*lostCyc
 			return nil, nil, err
 		}
 		lost = append(lost, inferred...)
-		if err := c.completeCycles(ctx, lost); err != nil {
-			return nil, nil, err
+		// A guess could take the debts of a leg whose parties are known.
+		for _, step := range []func(context.Context, []*lostCycle) error{c.completeCycles, c.guessParties, c.completeCycles} {
+			if err := step(ctx, lost); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	report := buildReport(c.target.Number, lost)

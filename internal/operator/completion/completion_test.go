@@ -3,11 +3,16 @@ package completion_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
@@ -18,7 +23,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/completion"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const amount = 100
@@ -54,8 +58,10 @@ func (f *fixture) postRing(id string, ledgers []uint32, payers ...string) *pb.Cy
 // settleCycle retries under another ID, because a shard refuses cycles until it has heard every ledger.
 func (f *fixture) settleCycle(submission *pb.CycleSubmission) {
 	f.t.Helper()
+	id, attemptCount := submission.SubmissionId, 0
 	clustertest.WaitUntil(f.t, func() error {
-		submission.SubmissionId += "+"
+		attemptCount++
+		submission.SubmissionId = fmt.Sprint(id, "+", attemptCount)
 		if cycle, err := f.api.SubmitCycle(f.t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return fmt.Errorf("cycle={%v}, expected SETTLED: %w", cycle, err)
 		}
@@ -107,7 +113,7 @@ func (f *fixture) expectBalances(expected map[string]int64) {
 // runAudit omits from violations the one that reports the accepted loss.
 func (f *fixture) runAudit() (report *audit.Report, violations []string) {
 	f.t.Helper()
-	auditor := audit.New(audit.Config{LedgerCount: 2, Detached: true})
+	auditor := audit.New(audit.Config{LedgerCount: f.Config.Settings.LedgerCount, Detached: true})
 	result, err := live.Follow(f.t.Context(), f.api, auditor, live.Options{}).Finish(f.t.Context())
 	require.NoError(f.t, err)
 	for _, verdict := range result.Report.Promises {
@@ -369,38 +375,54 @@ func TestRestoredSuspensionDoesNotBlockALaterRun(t *testing.T) {
 	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
 }
 
-// No group knows that frank, and not another debtor and creditor of the two, was between erin and grace in a found cycle.
-func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
+// No group knows that frank was between erin and grace in a found cycle.
+func TestConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=2", "first_timeout=5s")
-	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f := startFixture(t, "finder_count=1")
 	f.depositFunds(1, "erin", amount)
 	f.depositFunds(2, "grace", amount)
-	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleFoundCycle("split", []uint32{1, 1, 2}, "erin", "frank", "grace") })
+	ledgers, payers := []uint32{1, 1, 2}, []string{"erin", "frank", "grace"}
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleFoundCycle("split", ledgers, payers...) })
 	report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
-	if report != nil && len(report.MissingLegs) > 0 {
-		causes := []completion.Cause{completion.CauseUnknownParty}
-		expected := []completion.Member{
-			{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: causes}, {Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: causes},
-		}
-		if !reflect.DeepEqual(report.Members, expected) {
-			t.Fatalf("members=%+v, expected %+v", report.Members, expected)
-		}
-		err = fmt.Errorf("missing_legs=%+v, expected none", report.MissingLegs)
+	causes := []completion.Cause{completion.CauseUnknownParty}
+	expected := []completion.Member{
+		{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: causes}, {Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: causes},
 	}
-	knownissue.ExpectFailure(t, string(completion.CauseUnknownParty), err)
+	if err == nil || report == nil || !reflect.DeepEqual(report.Members, expected) {
+		t.Fatalf("report=%+v and err=%v before the repeated posts, expected an error and members=%+v", report, err, expected)
+	}
+	f.postRing("split", ledgers, payers...)
+	if report, err = completion.CompleteLegs(t.Context(), f.Access, 1); err != nil || len(report.MissingLegs) > 0 || report.InferredLegCount != 2 {
+		t.Fatalf("report=%+v and err=%v, expected two inferred legs and no missing one", report, err)
+	}
+	f.expectBalances(map[string]int64{"erin": 0, "frank": 0, "grace": amount})
+	if _, violations := f.runAudit(); len(violations) > 0 {
+		t.Errorf("violations=%q, expected none", violations)
+	}
 }
 
-func TestKnownIssueClientsLegWithSeveralDebtsIsCompletedWithoutItsShard(t *testing.T) {
+func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
-	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f := startFixture(t)
 	f.depositFunds(1, "alice", amount)
 	f.depositFunds(2, "bob", amount)
 	f.postRing("other", []uint32{1, 2}, "alice", "bob")
 	submission := f.postRing("split", []uint32{1, 2}, "alice", "bob")
 	submission.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "split", Amount: 1}, {ObligationId: "other", Amount: amount - 1}}
 	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(submission) })
-	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
-	knownissue.ExpectFailure(t, "lost legs lack funds or debts", err)
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); err == nil {
+		t.Fatal("the completion has ended without the submission")
+	}
+	runWithSubmission := func(message *pb.CycleSubmission) error {
+		path := filepath.Join(t.TempDir(), "submission.json")
+		require.NoError(t, os.WriteFile(path, []byte(protojson.Format(message)), 0o600))
+		return f.runCommand("cluster", "complete-legs", "ledger-1", "--submission", path)
+	}
+	altered := proto.CloneOf(submission)
+	altered.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "other", Amount: amount}}
+	if runWithSubmission(altered) == nil {
+		t.Fatal("the completion has ended with another submission")
+	}
+	require.NoError(t, runWithSubmission(submission))
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
 }

@@ -1,8 +1,11 @@
 package completion
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -15,12 +18,20 @@ const maxGuessCount = 1_000_000
 // digestSearch recovers the lost legs of clients' cycles. A client has chosen their debts, so no other debt may be paid
 // instead. The other ledgers have the digest of its submission, which confirms a guess of one open debt for each leg.
 type digestSearch struct {
-	// ledgers is indexed by ledger - 1.
-	ledgers []*groupclient.Ledger
-	// openDebts caches the debts that have been read.
-	openDebts map[debtorAccount][]*pb.Obligation
+	*debtReader
 	// remainingGuessCount concerns the current cycle.
 	remainingGuessCount int
+}
+
+// debtReader reads each debtor's open debts once.
+type debtReader struct {
+	// ledgers is indexed by ledger - 1.
+	ledgers   []*groupclient.Ledger
+	openDebts map[debtorAccount][]*pb.Obligation
+}
+
+func newDebtReader(ledgers []*groupclient.Ledger) *debtReader {
+	return &debtReader{ledgers: ledgers, openDebts: map[debtorAccount][]*pb.Obligation{}}
 }
 
 type debtorAccount struct {
@@ -48,13 +59,38 @@ func (s *digestSearch) recoverLegs(ctx context.Context, cycle *lostCycle, ledger
 	return isRecovered, err
 }
 
+func hasDigest(message *pb.CycleSubmission, digest uint64) bool {
+	var submission wire.Submission
+	submission.SetMessage(message, nil)
+	actual := submission.ComputeDigest()
+	return wire.BuildMarkerDigest(actual, false) == digest || wire.BuildMarkerDigest(actual, true) == digest
+}
+
+// adoptSubmittedLegs gives the cycle, which has a claim, the legs of submission if that has its digest. submission may be nil.
+func (c *lostCycle) adoptSubmittedLegs(submission *pb.CycleSubmission) {
+	isSameLeg := func(submitted, known *pb.Leg) bool {
+		return submitted.Ledger == known.Ledger && submitted.Payer == cmp.Or(known.Payer, submitted.Payer)
+	}
+	// A shard may rotate the legs.
+	for offset := range submission.GetLegs() {
+		submitted := proto.CloneOf(submission).Legs
+		if submitted = slices.Concat(submitted[offset:], submitted[:offset]); !slices.EqualFunc(submitted, c.Legs, isSameLeg) {
+			continue
+		}
+		for index, leg := range submitted {
+			leg.SetOff = c.Legs[index].SetOff
+		}
+		if hasDigest(&pb.CycleSubmission{Amount: c.Amount, Legs: submitted}, c.claim.Digest) {
+			copy(c.Legs, submitted)
+			return
+		}
+	}
+}
+
 // guessLegs tries each open debt for the unknown legs from index on. It leaves them unknown unless guess then has digest.
 func (s *digestSearch) guessLegs(ctx context.Context, guess *pb.CycleSubmission, index int, digest uint64) (isMatched bool, err error) {
 	if index == len(guess.Legs) {
-		var submission wire.Submission
-		submission.SetMessage(guess, nil)
-		actual := submission.ComputeDigest()
-		return wire.BuildMarkerDigest(actual, false) == digest || wire.BuildMarkerDigest(actual, true) == digest, nil
+		return hasDigest(guess, digest), nil
 	}
 	unknown, payer, payee := guess.Legs[index], guess.Legs[index-1].Payee, guess.Legs[(index+1)%len(guess.Legs)].Payer
 	if len(unknown.Allocations) > 0 {
@@ -78,7 +114,7 @@ func (s *digestSearch) guessLegs(ctx context.Context, guess *pb.CycleSubmission,
 	return false, err
 }
 
-func (s *digestSearch) listOpenDebts(ctx context.Context, debtor debtorAccount) ([]*pb.Obligation, error) {
+func (s *debtReader) listOpenDebts(ctx context.Context, debtor debtorAccount) ([]*pb.Obligation, error) {
 	debts, isCached := s.openDebts[debtor]
 	query := &pb.ObligationsQuery{Debtor: debtor.name, State: pb.ObligationState_OBLIGATION_STATE_OPEN, Limit: pageSize}
 	for hasMore := !isCached; hasMore; hasMore = len(query.PageToken) > 0 {

@@ -67,7 +67,7 @@ func (c *completer) inferLostCycles(ctx context.Context, listed []*lostCycle) ([
 			return nil, err
 		}
 	}
-	search := &digestSearch{ledgers: c.ledgers, openDebts: map[debtorAccount][]*pb.Obligation{}}
+	search := &digestSearch{debtReader: newDebtReader(c.ledgers)}
 	for _, cycle := range inferred {
 		if !cycle.inferParties(c.target.Number) {
 			cycle.obstacle = CauseUnknownParty
@@ -75,6 +75,7 @@ func (c *completer) inferLostCycles(ctx context.Context, listed []*lostCycle) ([
 		if swap.IsFinderID(cycle.SubmissionId) || cycle.claim == nil {
 			continue
 		}
+		cycle.adoptSubmittedLegs(c.submissions[cycle.SubmissionId])
 		isRecovered, err := search.recoverLegs(ctx, cycle, c.target.Number)
 		if err != nil {
 			return nil, err

@@ -16,12 +16,12 @@ type Cause string
 const (
 	// CauseFunds: the payer of a leg of the cycle on this ledger lacks the funds.
 	CauseFunds Cause = "INSUFFICIENT_FUNDS"
-	// CauseDebt: a debt of such a leg is closed, held, not due, or too small.
+	// CauseDebt: a debt of such a leg is missing, or another cycle has reserved or paid it.
 	CauseDebt Cause = "DEBT_NOT_PAYABLE"
 	// CauseLostDebt: a shard has lost the cycle too, and the ledger lacks the debt of such a leg. For a client's cycle,
-	// the leg may also have paid several debts.
+	// the leg may also have paid several debts, which only its submission names.
 	CauseLostDebt Cause = "DEBT_LOST"
-	// CauseUnknownParty: a shard has lost a found cycle too, and no group knows the member between two lost legs.
+	// CauseUnknownParty: a shard has lost a found cycle too, and no member has the debts to stand between two of its lost legs.
 	CauseUnknownParty Cause = "PARTY_UNKNOWN"
 	// CauseClosedDay: the ledger has closed the cycle's business day since.
 	CauseClosedDay Cause = "DAY_CLOSED"

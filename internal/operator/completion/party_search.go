@@ -1,0 +1,155 @@
+package completion
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// No group knows the member between two lost legs of a found cycle. Any member with both debts makes the cycle whole, as
+// the finder could have chosen it. So the search takes the likeliest one, and the report names it.
+
+// ledgerPair is a pair's debts on one ledger.
+type ledgerPair struct {
+	ledger uint32
+	partyPair
+}
+
+// partySearch fills the unknown parties of found cycles.
+type partySearch struct {
+	*debtReader
+	// claimedAmounts has what other waiting legs will pay of each pair's debts.
+	claimedAmounts map[ledgerPair]int64
+	accounts       map[debtorAccount]*pb.Account
+
+	// The remaining fields concern the current cycle. payers is indexed by leg, and empty for an unknown party.
+	cycle               *lostCycle
+	payers, bestPayers  []string
+	bestScore           int
+	remainingGuessCount int
+}
+
+// guessParties clears CauseUnknownParty of each of lost whose legs it can give parties with enough debts.
+func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
+	s := &partySearch{debtReader: newDebtReader(c.ledgers), claimedAmounts: map[ledgerPair]int64{}, accounts: map[debtorAccount]*pb.Account{}}
+	for _, cycle := range lost {
+		if cycle.isWaiting() && cycle.obstacle == "" {
+			s.claimDebts(cycle, c.target.Number)
+		}
+	}
+	for _, cycle := range lost {
+		if cycle.obstacle != CauseUnknownParty || cycle.claim == nil || !s.startCycle(cycle, c.target.Number) {
+			continue
+		}
+		if err := s.guessPayers(ctx, slices.IndexFunc(s.payers, func(payer string) bool { return payer != "" }), len(s.payers), 0); err != nil {
+			return err
+		}
+		if s.bestPayers == nil {
+			continue
+		}
+		for index, leg := range cycle.iterateLegs(c.target.Number) {
+			leg.Payer, leg.Payee = s.bestPayers[index], s.bestPayers[(index+1)%len(cycle.Legs)]
+		}
+		cycle.obstacle = ""
+		s.claimDebts(cycle, c.target.Number)
+	}
+	return nil
+}
+
+func (s *partySearch) claimDebts(cycle *lostCycle, ledger uint32) {
+	for _, leg := range cycle.iterateLegs(ledger) {
+		if leg.GetPurpose() == nil {
+			s.claimedAmounts[ledgerPair{ledger, partyPair{leg.Payer, leg.Payee}}] += swap.GetLegAmount(leg, cycle.Amount)
+		}
+	}
+}
+
+// startCycle reports whether ledger chooses the parties of cycle. Of the ledgers that lack one, only the first does, so
+// that two completions cannot choose differently. The next then reads them from the completed legs.
+func (s *partySearch) startCycle(cycle *lostCycle, ledger uint32) bool {
+	s.cycle, s.payers, s.bestPayers, s.remainingGuessCount = cycle, make([]string, len(cycle.Legs)), nil, maxGuessCount
+	for index, leg := range cycle.Legs {
+		previous := cycle.Legs[(index+len(cycle.Legs)-1)%len(cycle.Legs)]
+		if s.payers[index] = max(leg.Payer, previous.Payee); s.payers[index] == "" && min(leg.Ledger, previous.Ledger) < ledger {
+			return false
+		}
+	}
+	return slices.Max(s.payers) != ""
+}
+
+// guessPayers tries each payee for the leg at index, whose payer is known, and continues with legCount - 1 further legs.
+func (s *partySearch) guessPayers(ctx context.Context, index, legCount, score int) error {
+	if legCount == 0 {
+		if s.bestPayers == nil || score > s.bestScore {
+			s.bestPayers, s.bestScore = slices.Clone(s.payers), score
+		}
+		return nil
+	}
+	leg, next := s.cycle.Legs[index], (index+1)%len(s.payers)
+	if len(leg.Allocations) > 0 {
+		return s.guessPayers(ctx, next, legCount-1, score)
+	}
+	amounts, err := s.sumNettableDebts(ctx, debtorAccount{leg.Ledger, s.payers[index]})
+	if err != nil {
+		return err
+	}
+	knownPayee := s.payers[next]
+	defer func() { s.payers[next] = knownPayee }()
+	for _, payee := range slices.Sorted(maps.Keys(amounts)) {
+		isCandidate := payee == knownPayee || knownPayee == "" && !slices.Contains(s.payers, payee)
+		if !isCandidate || amounts[payee] < s.cycle.Amount || s.remainingGuessCount == 0 {
+			continue
+		}
+		s.remainingGuessCount--
+		// The finder takes the smallest of a cycle's amounts.
+		payeeScore := score
+		if amounts[payee] == s.cycle.Amount {
+			payeeScore++
+		}
+		if knownPayee == "" {
+			account, err := s.getAccount(ctx, debtorAccount{s.cycle.Legs[next].Ledger, payee})
+			if err != nil {
+				return err
+			}
+			if account.GetSuspended() || account.GetSelfLocking() {
+				continue
+			}
+			if isSetOff := next > 0 && s.cycle.Legs[next].Ledger == leg.Ledger; isSetOff || account.GetBalance() >= s.cycle.Amount {
+				payeeScore += swap.MaxHops
+			}
+		}
+		s.payers[next] = payee
+		if err := s.guessPayers(ctx, next, legCount-1, payeeScore); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sumNettableDebts returns, by creditor, what a further leg of debtor can pay.
+func (s *partySearch) sumNettableDebts(ctx context.Context, debtor debtorAccount) (map[string]int64, error) {
+	debts, err := s.listOpenDebts(ctx, debtor)
+	amounts := map[string]int64{}
+	for _, debt := range debts {
+		if _, isKnown := amounts[debt.Creditor]; !isKnown {
+			amounts[debt.Creditor] = -s.claimedAmounts[ledgerPair{debtor.ledger, partyPair{debtor.name, debt.Creditor}}]
+		}
+		if !debt.HeldByDebtor && !debt.HeldByCreditor && debt.DueAtMs <= time.Now().UnixMilli() {
+			amounts[debt.Creditor] = min(amounts[debt.Creditor]+debt.Amount-debt.Settled-debt.Pending, swap.MaxAmount)
+		}
+	}
+	return amounts, err
+}
+
+func (s *partySearch) getAccount(ctx context.Context, key debtorAccount) (account *pb.Account, err error) {
+	account, isCached := s.accounts[key]
+	if !isCached {
+		account, err = readAccount(ctx, s.ledgers[key.ledger-1], key.name)
+		s.accounts[key] = account
+	}
+	return account, err
+}
