@@ -22,12 +22,12 @@ const (
 func (t *Tracker) CheckWaiters(ctx context.Context) {
 	t.advanceQueue()
 	due, hasRefusals := t.listDueWaiters()
-	if len(due) == 0 && !hasRefusals {
+	if len(due) == 0 && !hasRefusals && !t.needsInDoubtCount() {
 		return
 	}
 	probe := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
-	if t.environment.QueryShard(ctx, t.config.Shard, probe, probeTimeout) != nil {
-		t.recordProbeReply()
+	if result := t.environment.QueryShard(ctx, t.config.Shard, probe, probeTimeout); result != nil {
+		t.recordProbeReply(result.Status)
 		t.logRefusals()
 		due = t.checkWithShard(ctx, due)
 	} else if !t.hasOutageTimedOut() {
@@ -52,11 +52,11 @@ func (t *Tracker) getAge(pending *waiter) time.Duration {
 	return t.environment.GetTime().Sub(pending.startedAt)
 }
 
-func (t *Tracker) recordProbeReply() {
+func (t *Tracker) recordProbeReply(status *pb.CoordinatorStatus) {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.lastProbeReplyAt = now
+	t.lastProbeReplyAt, t.queue.inDoubtCount = now, int(status.GetInDoubtCount())
 }
 
 // hasOutageTimedOut reports whether the shard has neither advanced its clock nor answered a probe

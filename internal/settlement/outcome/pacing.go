@@ -19,6 +19,8 @@ type submissionQueue struct {
 	waiters   compact.Queue[*waiter]
 	byteCount int
 	meter     capacity.Meter
+	// inDoubtCount cycles of the shard awaited an unreachable ledger at the last probe, and so used no capacity.
+	inDoubtCount int
 	// createdAt is the origin of the meter's time.
 	createdAt time.Time
 }
@@ -38,7 +40,14 @@ func (q *submissionQueue) popWaiter() *waiter {
 func (t *Tracker) countFreeCapacityLocked(now time.Time) int {
 	drainTime := swap.GetDrainTime(t.config.GetSettings().FirstTimeout)
 	drainableCount := t.queue.meter.MeasureDrainable(now.Sub(t.queue.createdAt).Milliseconds(), drainTime.Milliseconds())
-	return swap.BaseInFlight + drainableCount + t.blocked.count - t.waiters.count
+	return swap.BaseInFlight + drainableCount - max(t.waiters.count-max(t.blocked.count, t.queue.inDoubtCount), 0)
+}
+
+// needsInDoubtCount reports whether CheckWaiters must probe the shard for submissionQueue.inDoubtCount.
+func (t *Tracker) needsInDoubtCount() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.queue.waiters.GetLength() > 0 || t.queue.inDoubtCount > 0
 }
 
 // advanceQueue sends the queued submissions for which there is capacity, and refuses those that have waited too long.

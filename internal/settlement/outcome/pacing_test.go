@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -32,6 +33,14 @@ func startBacklog(t *testing.T, cluster *sim.Cluster) (*gateway, *answers) {
 		t.Fatalf("the shard has submitted_count=%d, expected %d", count, swap.BaseInFlight)
 	}
 	return g, received
+}
+
+// runWithHeartbeats shows the gateway that the shard is reachable, and delivers no outcome.
+func runWithHeartbeats(t *testing.T, g *gateway, duration time.Duration) {
+	for range duration / outcome.CheckInterval {
+		require.NoError(t, g.tracker.HandleRecord(g.cluster.GetNowMS(), nil))
+		g.runFor(outcome.CheckInterval)
+	}
 }
 
 func TestQueuedSubmissionsSettleAsCapacityAllows(t *testing.T) {
@@ -60,11 +69,7 @@ func TestQueuedSubmissionsWithoutCapacityLeaveTheirIDsUnused(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger == 2 && message.IsNewWork })
 	g, received := startBacklog(t, cluster)
-	for range 14 {
-		// The heartbeat shows that the shard is reachable.
-		require.NoError(t, g.tracker.HandleRecord(cluster.GetNowMS(), nil))
-		g.runFor(500 * time.Millisecond)
-	}
+	runWithHeartbeats(t, g, 7*time.Second)
 	if len(received.results) != backlogCount-swap.BaseInFlight {
 		t.Fatalf("result_count=%d, expected %d", len(received.results), backlogCount-swap.BaseInFlight)
 	}
@@ -73,5 +78,21 @@ func TestQueuedSubmissionsWithoutCapacityLeaveTheirIDsUnused(t *testing.T) {
 		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED || cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
 			t.Fatalf("result={%v} has cycle={%v}, expected OVERLOADED and no cycle", result, cycle)
 		}
+	}
+}
+
+func TestCyclesInDoubtLeaveTheCapacityToOtherLedgers(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	unrelated := preparePair(cluster, "unrelated", 3, 4)
+	g, _ := startBacklog(t, cluster)
+	cluster.RunUntilLegs("0", 1, pb.LegClaimed, time.Second)
+	cluster.GetLedger(2).IsDown = true
+	received := g.startSubmissions(unrelated)
+	runWithHeartbeats(t, g, 5*time.Second)
+	if status := cluster.Shard.GetStatus(); status.InDoubtCount < swap.BaseInFlight {
+		t.Fatalf("status={%v}, expected %d cycles in doubt", status, swap.BaseInFlight)
+	}
+	if cycle := cluster.Shard.GetCycle("unrelated"); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Errorf("cycle={%v} has results=%v, expected SETTLED", cycle, received.results)
 	}
 }
