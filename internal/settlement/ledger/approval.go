@@ -38,12 +38,17 @@ func (l *Ledger) setApprovalThreshold(command *pb.SetApprovalThresholdRequest) *
 }
 
 // applyOperatorWrite applies a write of the current actor, an operator, or stores it for its approval.
-func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader) *pb.LedgerResult {
-	approval := l.describeLargeWrite(command)
+func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader, undecided undecidedWrites) (result *pb.LedgerResult) {
+	defer func() {
+		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
+			undecided.addWrite(command, result)
+		}
+	}()
+	approval, isOvertaking := l.describeLargeWrite(command), undecided.isOvertakenBy(command)
 	if cmp.Or(command.Rejection, command.GetPost().GetRejection()) != nil {
 		approval = nil
 	}
-	if approval == nil && !l.isAwaitingApproval(command) {
+	if approval == nil && !isOvertaking && !l.isAwaitingApproval(command) {
 		return l.applyCommand(machine.RoleGateway, command)
 	}
 	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
@@ -55,6 +60,9 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
 	case stored != nil:
 		return l.reportPendingApproval(stored.Approval)
+	case isOvertaking:
+		return newRejection(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
+			"an earlier write of the batch awaits a second operator on ledger=%d; this one depends on it, so repeat it after the decision", l.config.ID)
 	case l.isActorDelegated:
 		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
 	case l.approvals.GetCount() >= maxPendingApprovals:

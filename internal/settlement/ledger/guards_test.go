@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -162,6 +163,35 @@ func TestIDThatAwaitsAnApprovalTakesNoOtherWrite(t *testing.T) {
 	pavel.decideApproval(paymentID, pb.ApprovalRejected, codeSuccess)
 	pavel.decideApproval(depositID, pb.ApprovalApproved, codeSuccess)
 	f.expectFunds("bob", 560, 0, 0)
+}
+
+func TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	olga := f.asOperator("olga")
+	olga.expectWrite(buildThreshold(100), codeSuccess)
+	batch := wire.StartClientWrites(nil, wire.BatchHeader{IsOrdered: true}, olga.actor)
+	for _, text := range []string{
+		`amend {request_id: "raise" debtor: "alice" id: "x" amount: 5000}`, `amend {request_id: "lower" debtor: "alice" id: "x" amount: 60}`,
+		`transfer {request_id: "in" payer: "$issuer" payee: "bob" amount: 500}`, `transfer {request_id: "out" payer: "bob" payee: "alice" amount: 5}`,
+		`transfer {request_id: "more" payer: "$issuer" payee: "bob" amount: 600}`, `amend {request_id: "other" debtor: "alice" id: "y" amount: 7}`,
+	} {
+		batch = wire.AppendLedgerCommand(batch, parseCommand(t, text))
+	}
+	for _, expectedPendingCount := range []int{3, 1, 0} {
+		f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: batch})
+		approvals := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Approvals{Approvals: &pb.PendingQuery{}}}).Approvals
+		if len(approvals) != expectedPendingCount || f.getObligation("alice", "y").Amount != 7 {
+			t.Fatalf("approvals=%v, expected %d, and the independent amendment applied", approvals, expectedPendingCount)
+		}
+		for _, approval := range approvals {
+			f.asOperator("pavel").decideApproval(approval.Id, pb.ApprovalApproved, codeSuccess)
+		}
+	}
+	f.expectFunds("bob", 1095, 0, 0)
+	if debt := f.getObligation("alice", "x"); debt.Amount != 60 {
+		t.Errorf("debt={%v}, expected the amount of the later amendment", debt)
+	}
 }
 
 func TestTradeWithOtherTermsGetsAnotherApprovalID(t *testing.T) {

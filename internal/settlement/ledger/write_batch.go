@@ -36,13 +36,17 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	l.isActorDelegated = header != nil && header.IsDelegated
 	// refusal is the result of every further write, or nil.
 	var refusal *pb.LedgerResult
+	var undecided undecidedWrites
+	if header != nil && header.IsOrdered && l.actor.IsOperator() && l.version >= machine.VersionGuardTable {
+		undecided = undecidedWrites{}
+	}
 	for !reader.isFinished {
 		chunk := l.readChunk(&reader)
 		l.readDeferredAhead(chunk.writes)
 		l.runPrefetched(len(chunk.writes), func(first, end int) { l.startWrites(chunk, first, end) }, func(index int) {
 			result := refusal
 			if result == nil {
-				result = l.applyWrite(chunk, index, header)
+				result = l.applyWrite(chunk, index, header, undecided)
 				refusal = refuseLaterWrites(header, result)
 			}
 			if result != accepted {
@@ -68,7 +72,7 @@ func refuseLaterWrites(header *wire.BatchHeader, result *pb.LedgerResult) *pb.Le
 	return &pb.LedgerResult{Error: wire.NewLaterWriteError(result.Error)}
 }
 
-func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchHeader) *pb.LedgerResult {
+func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchHeader, undecided undecidedWrites) *pb.LedgerResult {
 	write := &chunk.writes[index]
 	if header != nil && l.revocations.HasRemovalAfter(header.RevocationSequence) {
 		if rejection := l.checkUnreadRemovals(&write.Write, header.RevocationSequence); rejection != nil {
@@ -76,8 +80,8 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 		}
 	}
 	isByOperator := header != nil && l.actor.IsOperator()
-	if isByOperator && write.Command == nil && write.err == nil && l.needsPostApproval(&write.Post) {
-		return l.applyOperatorWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}, header)
+	if isByOperator && write.Command == nil && write.err == nil && (len(undecided) > 0 || l.needsPostApproval(&write.Post)) {
+		return l.applyOperatorWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}, header, undecided)
 	}
 	var quotaError *pb.Error
 	if header != nil && header.IsOverQuota {
@@ -97,7 +101,7 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 	}
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
 	if isByOperator && (l.approvalThreshold != 0 || l.version >= machine.VersionGuardTable && command.Reapplication == nil) {
-		return l.applyOperatorWrite(&command, header)
+		return l.applyOperatorWrite(&command, header, undecided)
 	}
 	return l.applyAsFirstActor(&command)
 }

@@ -1,0 +1,12 @@
+# A batch's later item overtook one that awaited its approval
+
+**Found by** an independent test of the core.
+
+**Symptom.** A batch amended a debt to 5,000 and then to 600. The first item was approved later, so the debt ended at 5,000.
+
+**Cause.** An ordered batch stopped only at a retryable error, and `APPROVAL_PENDING` is neither that nor a verdict.
+
+**Fix.** A later item that changes the same debt or trade, or spends funds that a pending item moves, gets `APPROVAL_PENDING` without being stored. Stopping the whole
+batch was simpler, but a batch with ten large deposits would then need ten rounds of approvals.
+
+**Test.** `TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval`.
