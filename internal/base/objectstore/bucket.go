@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,6 +29,8 @@ const (
 type bucketStore struct {
 	client         *minio.Client
 	bucket, prefix string
+	// isVersioned is nil until the bucket has told or refused to tell.
+	isVersioned atomic.Pointer[bool]
 }
 
 func openBucket(location Location) (Store, error) {
@@ -41,7 +45,7 @@ func openBucket(location Location) (Store, error) {
 	store := new(bucketStore)
 	store.bucket, store.prefix, _ = strings.Cut(strings.Trim(endpoint.Path, "/"), "/")
 	store.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(location.AccessKeyID, location.SecretAccessKey, ""),
+		Creds:  credentials.NewStaticV4(location.AccessKeyID, location.SecretAccessKey, location.SessionToken),
 		Secure: endpoint.Scheme == "https", MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
@@ -88,7 +92,10 @@ func (b *bucketStore) ListObjects(ctx context.Context, directory string) (names 
 		if object.Err != nil {
 			return nil, b.wrapError("list", directory, object.Err)
 		}
-		names = append(names, path.Join(directory, strings.TrimPrefix(object.Key, keyPrefix)))
+		// A console or a copy between buckets may add an empty object for each directory.
+		if !strings.HasSuffix(object.Key, "/") {
+			names = append(names, path.Join(directory, strings.TrimPrefix(object.Key, keyPrefix)))
+		}
 	}
 	slices.Sort(names)
 	// The iterator ends without an error when ctx does.
@@ -98,5 +105,45 @@ func (b *bucketStore) ListObjects(ctx context.Context, directory string) (names 
 func (b *bucketStore) DeleteObject(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return b.wrapError("delete", name, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+	key := path.Join(b.prefix, name)
+	err := b.client.RemoveObject(ctx, b.bucket, key, minio.RemoveObjectOptions{})
+	if err == nil && b.checkVersioning(ctx) {
+		b.deleteVersions(ctx, key)
+	}
+	return b.wrapError("delete", name, err)
+}
+
+func (b *bucketStore) checkVersioning(ctx context.Context) (isVersioned bool) {
+	if known := b.isVersioned.Load(); known != nil {
+		return *known
+	}
+	versioning, err := b.client.GetBucketVersioning(ctx, b.bucket)
+	isVersioned = versioning.Enabled() || versioning.Suspended()
+	// A failure without a response is no answer.
+	if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError {
+		b.isVersioned.Store(&isVersioned)
+	}
+	return isVersioned
+}
+
+// deleteVersions frees the space of an object that a delete marker hides. After a failure, as under an object lock or
+// without the permission, the marker stays and the bucket's lifecycle rules decide.
+func (b *bucketStore) deleteVersions(ctx context.Context, key string) {
+	var versionIDs, markerIDs []string
+	for version := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
+		switch {
+		case version.Err != nil:
+			return
+		case version.Key != key:
+		case version.IsDeleteMarker:
+			markerIDs = append(markerIDs, version.VersionID)
+		default:
+			versionIDs = append(versionIDs, version.VersionID)
+		}
+	}
+	for _, id := range append(versionIDs, markerIDs...) {
+		if b.client.RemoveObject(ctx, b.bucket, key, minio.RemoveObjectOptions{VersionID: id}) != nil {
+			return
+		}
+	}
 }

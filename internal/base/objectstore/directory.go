@@ -35,11 +35,17 @@ func (d directoryStore) ListObjects(_ context.Context, directory string) (names 
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		// A name with a leading dot is that of an incomplete write.
-		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+		if err != nil {
+			return err
+		}
+		// A name with a leading dot is that of an incomplete write, or of a file system's snapshots.
+		switch isHidden := strings.HasPrefix(entry.Name(), "."); {
+		case isHidden && entry.IsDir():
+			return fs.SkipDir
+		case !isHidden && !entry.IsDir():
 			names = append(names, name)
 		}
-		return err
+		return nil
 	})
 	return names, err
 }

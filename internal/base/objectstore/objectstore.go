@@ -28,6 +28,8 @@ type Location struct {
 	// AccessKeyID and SecretAccessKey are required for a bucket. No other source of credentials is consulted.
 	AccessKeyID     string `toml:"access_key_id,omitempty"`
 	SecretAccessKey string `toml:"secret_access_key,omitempty"`
+	// SessionToken belongs to temporary credentials.
+	SessionToken string `toml:"session_token,omitempty"`
 }
 
 // IsBucket reports whether the address is that of an S3-compatible store.

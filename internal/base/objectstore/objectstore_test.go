@@ -3,11 +3,18 @@ package objectstore_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/objectstore/s3test"
@@ -59,6 +66,60 @@ func TestBucketStoresObjects(t *testing.T) {
 		if _, err := store.GetObject(t.Context(), "database"); err == nil || errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("location=%+v: error=%v, expected a refusal", invalid, err)
 		}
+	}
+}
+
+func TestDirectoryListsNoSnapshotOfItsFileSystem(t *testing.T) {
+	t.Parallel()
+	store, err := objectstore.Open(objectstore.Location{Address: t.TempDir()})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.PutObject(t.Context(), "data/1", nil), store.PutObject(t.Context(), "data/.snapshot/hourly/1", nil)))
+	if names, err := store.ListObjects(t.Context(), "data"); err != nil || !slices.Equal(names, []string{"data/1"}) {
+		t.Errorf("ListObjects = %q, %v; expected only data/1", names, err)
+	}
+}
+
+func TestBucketTakesTemporaryCredentialsAndListsNoDirectoryMarker(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Header.Get("X-Amz-Security-Token") != "token":
+			writer.WriteHeader(http.StatusBadRequest)
+		case request.URL.Query().Has("location"):
+			fmt.Fprint(writer, "<LocationConstraint/>")
+		default:
+			fmt.Fprint(writer, "<ListBucketResult><Contents><Key>data/</Key></Contents><Contents><Key>data/1</Key></Contents></ListBucketResult>")
+		}
+	}))
+	defer server.Close()
+	store, err := objectstore.Open(objectstore.Location{Address: "s3:" + server.URL + "/bucket", AccessKeyID: "id", SecretAccessKey: "key", SessionToken: "token"})
+	require.NoError(t, err)
+	if names, err := store.ListObjects(t.Context(), "data"); err != nil || !slices.Equal(names, []string{"data/1"}) {
+		t.Errorf("ListObjects = %q, %v; expected only data/1", names, err)
+	}
+}
+
+func TestVersionedBucketKeepsNoVersionOfADeletedObject(t *testing.T) {
+	t.Parallel()
+	location := s3test.StartServer(t)
+	endpoint, err := url.Parse(strings.TrimPrefix(location.Address, "s3:"))
+	require.NoError(t, err)
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4(location.AccessKeyID, location.SecretAccessKey, "")})
+	require.NoError(t, err)
+	require.NoError(t, client.EnableVersioning(t.Context(), "backups"))
+	store, err := objectstore.Open(location)
+	require.NoError(t, err)
+	for _, name := range []string{"data/1", "data/1", "data/10"} {
+		require.NoError(t, store.PutObject(t.Context(), name, []byte("content")))
+	}
+	require.NoError(t, store.DeleteObject(t.Context(), "data/1"))
+	var keys []string
+	for version := range client.ListObjectsIter(t.Context(), "backups", minio.ListObjectsOptions{Prefix: "cervane/data/1", WithVersions: true}) {
+		require.NoError(t, version.Err)
+		keys = append(keys, version.Key)
+	}
+	if !slices.Equal(keys, []string{"cervane/data/10"}) {
+		t.Errorf("the bucket has versions of keys=%q, expected only cervane/data/10", keys)
 	}
 }
 

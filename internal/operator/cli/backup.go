@@ -19,6 +19,9 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
+// maxVerificationAttempts bounds the verifications of a backup whose retention is shorter than a replay.
+const maxVerificationAttempts = 3
+
 var errNoBackupLocation = errors.New("the cluster has no continuous backup; name a backup's location")
 
 func newBackupCommand() *cobra.Command {
@@ -34,6 +37,7 @@ func buildLocation(address string) objectstore.Location {
 	location := objectstore.Location{Address: address}
 	if location.IsBucket() {
 		location.AccessKeyID, location.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		location.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 	}
 	return location
 }
@@ -103,8 +107,10 @@ func newBackupEnableCommand() *cobra.Command {
 		Long: `Make archive-1 copy all new entries and snapshots, encrypted, to LOCATION. Nothing is paused.
 
 LOCATION is a directory on the host of archive-1, or s3:https://HOST[:PORT]/BUCKET[/PREFIX].
-A bucket's credentials are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and stored
-with those of the cluster. Each cluster needs its own location. Repeat the command to change it.`,
+A bucket's credentials are read from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and
+AWS_SESSION_TOKEN, and stored with those of the cluster. Each cluster needs its own location.
+Repeat the command to change something. An omitted option then keeps its value, except
+--move-days-after with another LOCATION.`,
 		Example: "  cervane backup enable s3:https://s3.example.com/backups/production --cluster production",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -115,12 +121,22 @@ with those of the cluster. Each cluster needs its own location. Repeat the comma
 		"this `duration` after its cut-off, move a closed day to LOCATION, which then has its only copy (default: never)")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
 		settings.Location = buildLocation(arguments[0])
-		if err := recovery.EnableBackup(command.Context(), access, settings); err != nil {
+		isGiven := command.Flags().Changed
+		omitted := recovery.OmittedOptions{Interval: !isGiven("interval"), Retention: !isGiven("retention"), MoveDaysAfter: !isGiven("move-days-after")}
+		if err := recovery.ConfigureBackup(command.Context(), access, &settings, omitted); err != nil {
 			return err
 		}
 		warnOfMovedDays(command, access)
 		keyFile := recovery.GetKeyFile(access)
-		return printResult(command, map[string]string{"location": arguments[0], "key_file": keyFile}, func(writer io.Writer) {
+		result := map[string]string{
+			"location": arguments[0], "key_file": keyFile,
+			"interval": settings.Interval.String(), "retention": settings.Retention.String(), "move_days_after": settings.MoveDaysAfter.String(),
+		}
+		return printResult(command, result, func(writer io.Writer) {
+			fmt.Fprintf(writer, "The backup copies every %s, and keeps each state for %s.\n", settings.Interval, settings.Retention)
+			if settings.MoveDaysAfter > 0 {
+				fmt.Fprintf(writer, "A closed day moves there after %s.\n", settings.MoveDaysAfter)
+			}
 			fmt.Fprintf(writer, "Keep a copy of %s at another site: nothing can be restored without it.\n", keyFile)
 			fmt.Fprintln(writer, `"cervane backup status --wait 1m" shows when the first copy is complete.`)
 		})
@@ -170,18 +186,28 @@ func newBackupVerifyCommand() *cobra.Command {
 		Use:   "verify [BACKUP]",
 		Short: "Check every object of a backup, and replay it",
 		Long: `Download and authenticate every object of BACKUP, or of the cluster's continuous backup.
-Then rebuild the state of every ledger and shard as a restore would, in a temporary directory.`,
+Rebuild the state of every ledger and shard as a restore would, in a temporary directory,
+and compare each closed day that has moved with its seal.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addBackupFlags(command, addClusterFlag(command))
 	flags.addTimeFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		opened, state, err := flags.openState(command, cmp.Or(arguments...))
+	var skipsMovedDays bool
+	command.Flags().BoolVar(&skipsMovedDays, "without-moved-days", false, "neither require nor read the closed days that have moved")
+	verifyState := func(address string) (recovery.Verification, error) {
+		opened, state, err := flags.openState(command, address)
 		if err != nil {
-			return err
+			return recovery.Verification{}, err
 		}
 		defer opened.Close()
-		verification, err := opened.Verify(command.Context(), state)
+		opened.SkipsMovedDays = skipsMovedDays
+		return opened.Verify(command.Context(), state)
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		verification, err := verifyState(cmp.Or(arguments...))
+		for attempt := 1; errors.Is(err, backup.ErrExpired) && attempt < maxVerificationAttempts; attempt++ {
+			verification, err = verifyState(cmp.Or(arguments...))
+		}
 		if err != nil {
 			return err
 		}

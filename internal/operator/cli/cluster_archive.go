@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,11 @@ import (
 	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// reattachmentTimeout keeps a change of the leader, or one late response of the archive, from failing a status.
+const reattachmentTimeout = 3 * time.Second
+
+var errStaysDetached = errors.New("its new writes have no further copy, and the backup gains no state")
 
 // archiveState is a leader's view of its log archive, in the output of "cluster status".
 type archiveState struct {
@@ -25,9 +31,11 @@ func newArchiveState(status *pb.ArchiveStatus) *archiveState {
 	return &archiveState{Attached: status.DetachmentReason == "", DetachmentReason: status.DetachmentReason, LagMS: status.LagMs}
 }
 
+func (s *archiveState) isDetached() bool { return s != nil && !s.Attached }
+
 // describeDetachment returns the end of a node's state, which is empty unless it leads a detached group.
 func (s *archiveState) describeDetachment() string {
-	if s == nil || s.Attached {
+	if !s.isDetached() {
 		return ""
 	}
 	return fmt.Sprintf(", detached from the log archive, which is %s behind: %s",

@@ -24,10 +24,12 @@ type backupReport struct {
 
 func newClusterBackupCommand() *cobra.Command {
 	var attachTimeout time.Duration
+	var skipsMovedDays bool
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy a running cluster's state into a new directory",
-		Long: `Copy the log archives once, with every write that has been confirmed. Nothing is paused.
+		Long: `Copy the log archives once, with every write that has been confirmed, and the closed days
+that have moved to the continuous backup's location. Nothing is paused.
 
 The backup is encrypted, but DIRECTORY also holds its key, ` + backup.KeyFileName + `. Keep that file
 elsewhere if the directory leaves your control. "cervane backup enable" starts a continuous backup.`,
@@ -35,12 +37,17 @@ elsewhere if the directory leaves your control. "cervane backup enable" starts a
 	}
 	flag := addClusterFlag(command)
 	command.Flags().DurationVar(&attachTimeout, "wait", 30*time.Second, "wait this `duration` for a group that is detached from its log archive")
+	command.Flags().BoolVar(&skipsMovedDays, "without-moved-days", false, "omit the closed days that have moved, of which no second copy is then made")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
 		capturedAt, err := recovery.CreateBackup(command.Context(), access, arguments[0], attachTimeout)
 		if err != nil {
 			return err
 		}
-		warnOfMovedDays(command, access)
+		if skipsMovedDays {
+			warnOfMovedDays(command, access)
+		} else if err := recovery.AddMovedDays(command.Context(), access, arguments[0]); err != nil {
+			return fmt.Errorf("%s restores the state at %s, but may lack moved days: %w", arguments[0], formatStateTime(capturedAt), err)
+		}
 		report := backupReport{ClusterID: access.Config.ID, CapturedAt: capturedAt, Directory: arguments[0]}
 		return printResult(command, report, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Wrote the state at %s to %s, with its key in %s.\n", formatStateTime(capturedAt), arguments[0], backup.KeyFileName)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,7 +43,8 @@ func newClusterStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each node's readiness, leadership and resource use",
-		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release.\n" +
+		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release,\n" +
+			"and every group is attached to its log archive.\n" +
 			"Each loss of data that an operator has accepted is listed below the table.",
 		Args: cobra.NoArgs,
 	}
@@ -61,6 +63,13 @@ func newClusterStatusCommand() *cobra.Command {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning: the cluster file may be outdated:", err)
 		}
 		rows, notReadyCount := listNodeRows(command.Context(), access)
+		var detachmentErr error
+		if notReadyCount == 0 && slices.ContainsFunc(rows, func(row nodeRow) bool { return row.LogArchive.isDetached() }) {
+			ctx, cancel := context.WithTimeoutCause(command.Context(), reattachmentTimeout, errStaysDetached)
+			defer cancel()
+			detachmentErr = access.WaitUntilAttached(ctx)
+			rows, notReadyCount = listNodeRows(command.Context(), access)
+		}
 		err = printResult(command, rows, func(writer io.Writer) {
 			writeNodeRows(writer, rows)
 			if machineReport != nil {
@@ -76,7 +85,7 @@ func newClusterStatusCommand() *cobra.Command {
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
 		}
-		return reportUpgrade(command, access.GetUpgradeState(command.Context()))
+		return errors.Join(detachmentErr, reportUpgrade(command, access.GetUpgradeState(command.Context())))
 	})
 	return command
 }

@@ -23,6 +23,12 @@ func (a *Access) GetConnection(id config.NodeID) grpc.ClientConnInterface {
 	return a.network.GetConnection(id)
 }
 
+// HasPublishedBackupKey reports whether the machines have a backup's key, which another copy of the operator's
+// directory may have created.
+func (a *Access) HasPublishedBackupKey() bool {
+	return !a.IsLocal() && a.store.GetState().SecretDigests[backup.KeyFileName] != nil
+}
+
 // PublishBackupFiles gives the archive that runs the backup the operator's backup file and key, or neither if the
 // operator has no such file.
 func (a *Access) PublishBackupFiles(ctx context.Context) error {

@@ -144,6 +144,54 @@ func TestBackupFailsWhileTheArchiveIsCutOff(t *testing.T) {
 	}
 }
 
+func TestStateJustBeforeAnAddedLedgerIsRestored(t *testing.T) {
+	t.Parallel()
+	profile := []string{"ledger_count=1", "replica_count=1", "finder_count=0"}
+	original := clustertest.Start(t, profile...)
+	requireAttached(t, original.Access)
+	settings := config.Backup{Location: objectstore.Location{Address: t.TempDir()}, Interval: time.Hour, Retention: time.Hour}
+	requireNoError(t, recovery.EnableBackup(t.Context(), original.Access, settings))
+	requireNoError(t, dropResult(recovery.WaitForBackup(t.Context(), original.Access, clustertest.WaitTimeout)))
+	requireNextBalance(t, original.NewOperatorClient(), "before the limit", 100)
+	limit := time.Now()
+	requireNoError(t, dropResult(original.AddNodes(t.Context(), cluster.Addition{
+		Role: config.RoleLedger, StartTimeout: clustertest.WaitTimeout, NodeTimeout: time.Minute,
+		OnWritten: func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
+	})))
+	source := enableBackup(t, original.Access, settings.Location)
+	waitForCut(t, original.Access)
+	original.Kill()
+
+	directory := t.TempDir()
+	if restored := restoreState(t, openBackup(t, source), limit, directory, cluster.Deployment{}); restored.Settings.LedgerCount != 1 {
+		t.Fatalf("ledger_count=%d, expected 1", restored.Settings.LedgerCount)
+	}
+	api := clustertest.StartInDirectory(t, directory, profile...).NewOperatorClient()
+	if account, err := api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}); account.GetBalance() != 100 {
+		t.Errorf("account={%v} with error=%v, expected balance=100", account, err)
+	}
+}
+
+func TestRepeatedEnableKeepsTheOmittedOptions(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	first := config.Backup{Location: objectstore.Location{Address: t.TempDir()}, Interval: time.Second, Retention: 90 * time.Hour, MoveDaysAfter: time.Hour}
+	requireNoError(t, recovery.EnableBackup(t.Context(), started.Access, first))
+	requireRepetition := func(expected config.Backup) {
+		t.Helper()
+		actual := config.Backup{Location: expected.Location, Interval: time.Minute, Retention: time.Hour}
+		omitted := recovery.OmittedOptions{Interval: true, Retention: true, MoveDaysAfter: true}
+		requireNoError(t, recovery.ConfigureBackup(t.Context(), started.Access, &actual, omitted))
+		if stored, err := config.LoadBackup(started.GetCredentialsDirectory()); err != nil || stored != expected {
+			t.Errorf("settings=%+v with error=%v, expected %+v", stored, err, expected)
+		}
+	}
+	requireRepetition(first)
+	requireRepetition(config.Backup{Location: objectstore.Location{Address: t.TempDir()}, Interval: first.Interval, Retention: first.Retention})
+	requireNoError(t, recovery.DisableBackup(t.Context(), started.Access))
+	requireRepetition(config.Backup{Location: first.Location, Interval: time.Minute, Retention: first.Retention})
+}
+
 func TestSingleBackupUnderLoadPausesNothing(t *testing.T) {
 	t.Parallel()
 	profile := []string{"finder_count=0"}

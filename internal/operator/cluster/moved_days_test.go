@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -53,6 +54,30 @@ func listDayRecords(t *testing.T, location objectstore.Location) (objectstore.St
 	return store, names
 }
 
+// checkSingleBackupHasMovedDays also requires that a verification notices each absent, exchanged or damaged record.
+func checkSingleBackupHasMovedDays(t *testing.T, started *clustertest.Cluster) {
+	single, directory := createBackup(t, started)
+	state, err := single.FindState(time.Time{})
+	requireNoError(t, err)
+	verify := func() error { return dropResult(single.Verify(t.Context(), state)) }
+	requireErrorContaining(t, verify(), "--without-moved-days")
+	requireNoError(t, recovery.AddMovedDays(t.Context(), started.Access, directory))
+	requireNoError(t, verify())
+	store, names := listDayRecords(t, objectstore.Location{Address: directory})
+	for index, name := range names[6:] {
+		content, err := store.GetObject(t.Context(), name)
+		requireNoError(t, err)
+		other, err := store.GetObject(t.Context(), names[index])
+		requireNoError(t, errors.Join(err, store.DeleteObject(t.Context(), name)))
+		requireErrorContaining(t, verify(), name)
+		requireNoError(t, store.PutObject(t.Context(), name, content[1:]))
+		requireErrorContaining(t, verify(), name+" is damaged")
+		requireNoError(t, store.PutObject(t.Context(), name, other))
+		requireErrorContaining(t, verify(), "the moved day with date=")
+		requireNoError(t, store.PutObject(t.Context(), name, content))
+	}
+}
+
 // checkMovedDays moves the days of a cluster to location, and copies them to newLocation for the restored cluster.
 func checkMovedDays(t *testing.T, location, newLocation objectstore.Location) {
 	profile := []string{"ledger_count=2", "finder_count=0", "replica_count=1"}
@@ -84,6 +109,7 @@ func checkMovedDays(t *testing.T, location, newLocation objectstore.Location) {
 	requireStatement(api)
 	waitForCut(t, original.Access)
 	source := recovery.Source{Location: location, KeyFile: recovery.GetKeyFile(original.Access)}
+	checkSingleBackupHasMovedDays(t, original)
 	original.Kill()
 
 	directory := t.TempDir()

@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/machines"
+	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -182,6 +183,15 @@ func TestReplacedLogArchiveContinuesTheBackup(t *testing.T) {
 	if state, err := machines.LoadState(restoredDirectory); err != nil || state.DataDirectory != cluster.DefaultDataDirectory {
 		t.Errorf("state = %v, %v; expected data_directory=%s", state, err, cluster.DefaultDataDirectory)
 	}
+}
+
+func TestOperatorsDirectoryWithoutTheBackupsKeyCreatesNoOther(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1 2 3", "4", "", "ledger_count=1")
+	source := enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	requireNoError(t, os.Remove(source.KeyFile))
+	settings := config.Backup{Location: objectstore.Location{Address: t.TempDir()}, Interval: time.Second, Retention: time.Hour}
+	requireErrorContaining(t, recovery.EnableBackup(t.Context(), started.Access, settings), "copy it from the operator's directory")
 }
 
 func TestDrainMovesNodesWithTheirData(t *testing.T) {

@@ -36,7 +36,12 @@ type stateReader interface {
 type Backup struct {
 	backup.Descriptor
 	stateReader
-	objects       objectstore.Store
+	// SkipsMovedDays makes Verify accept a backup without the days that have moved.
+	SkipsMovedDays bool
+
+	objects objectstore.Store
+	// repository is nil for an earlier format, which has no moved days.
+	repository    *backup.Repository
 	workDirectory string
 }
 
@@ -83,7 +88,8 @@ func (b *Backup) openRepository(ctx context.Context, source Source) (*backup.Rea
 	if err != nil {
 		return nil, err
 	}
-	return backup.NewRepository(b.objects, key, b.ClusterID).NewReader(ctx, b.workDirectory)
+	b.repository = backup.NewRepository(b.objects, key, b.ClusterID)
+	return b.repository.NewReader(ctx, b.workDirectory)
 }
 
 // Close removes the decrypted files.

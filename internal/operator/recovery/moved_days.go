@@ -2,13 +2,15 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/backup"
@@ -29,27 +31,140 @@ type MovedDay struct {
 	Seal   *pb.DaySeal
 }
 
-// ListMovedDayBounds returns the first and the last moved day of each ledger that answers.
-func ListMovedDayBounds(ctx context.Context, access *cluster.Access) []MovedDay {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	var numbers []uint32
-	for index := range uint32(access.Config.Settings.LedgerCount) {
-		numbers = append(numbers, index+1)
+var dayStateQuery = &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{}}}
+
+// selectMovedDays takes a ledger's answer to dayStateQuery.
+func selectMovedDays(ledger uint32, result *pb.LedgerQueryResult) (moved []MovedDay) {
+	for _, day := range result.Day.GetState().GetDays() {
+		if day.Seal.GetIsMoved() {
+			moved = append(moved, MovedDay{Ledger: ledger, Seal: day.Seal})
+		}
 	}
-	return slices.Concat(concurrent.MapItems(numbers, func(number uint32) (bounds []MovedDay) {
-		ledger, result := access.NewLedgerClient(number), &pb.LedgerQueryResult{}
-		defer ledger.Close()
-		if ledger.FetchResult(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{}}}, result) != nil {
-			return nil
-		}
-		for _, day := range result.Day.GetState().GetDays() {
-			if day.Seal.GetIsMoved() {
-				bounds = append(bounds[:min(len(bounds), 1)], MovedDay{Ledger: number, Seal: day.Seal})
+	return moved
+}
+
+// fetchMovedDays returns the moved days of each ledger, and an error unless all answer within timeout.
+func fetchMovedDays(ctx context.Context, access *cluster.Access, timeout time.Duration) ([][]MovedDay, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	daysByLedger := make([][]MovedDay, access.Config.Settings.LedgerCount)
+	var queries errgroup.Group
+	for index := range daysByLedger {
+		queries.Go(func() error {
+			number, result := uint32(index+1), &pb.LedgerQueryResult{}
+			ledger := access.NewLedgerClient(number)
+			defer ledger.Close()
+			if err := ledger.FetchResult(ctx, dayStateQuery, result); err != nil {
+				return fmt.Errorf("list the moved days of ledger=%d: %w", number, err)
 			}
+			daysByLedger[index] = selectMovedDays(number, result)
+			return nil
+		})
+	}
+	return daysByLedger, queries.Wait()
+}
+
+// ListMovedDayBounds returns the first and the last moved day of each ledger that answers.
+func ListMovedDayBounds(ctx context.Context, access *cluster.Access) (bounds []MovedDay) {
+	daysByLedger, _ := fetchMovedDays(ctx, access, statusTimeout)
+	for _, days := range daysByLedger {
+		if len(days) > 2 {
+			days = []MovedDay{days[0], days[len(days)-1]}
 		}
-		return bounds
-	})...)
+		bounds = append(bounds, days...)
+	}
+	return bounds
+}
+
+// checkDayRecords compares each record of days with their seals. getRecord takes a pb.DayRecord.name, and runs concurrently.
+func checkDayRecords(ctx context.Context, days []MovedDay, getRecord func(ctx context.Context, name string) ([]byte, error)) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxConcurrentRecords)
+	for _, day := range days {
+		checks.Go(func() error {
+			err := archive.CheckRecords(day.Seal, func(last *pb.ArchiveLocation) ([]byte, error) {
+				ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+				defer cancel()
+				if err := ctx.Err(); err != nil {
+					return nil, err
+				}
+				return getRecord(ctx, archive.FormatRecordName(day.Seal, day.Ledger, last.Cursor))
+			})
+			if err != nil {
+				return fmt.Errorf("the moved day with date=%s of ledger=%d: %w", swap.FormatDate(day.Seal.Date), day.Ledger, err)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// AddMovedDays follows CreateBackup, and copies the moved days from the continuous backup's location into directory.
+func AddMovedDays(ctx context.Context, access *cluster.Access, directory string) error {
+	daysByLedger, err := fetchMovedDays(ctx, access, recordTimeout)
+	if err != nil {
+		return err
+	}
+	repository, err := Source{Location: objectstore.Location{Address: directory}}.openDayRepository(ctx)
+	if err != nil {
+		return err
+	}
+	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
+		if err != nil {
+			return nil, err
+		}
+		return record.Content, repository.PutDayRecord(ctx, name, record.Content)
+	})
+}
+
+// verifyMovedDays authenticates every day record of repository, and requires the records of days.
+func verifyMovedDays(ctx context.Context, repository *backup.Repository, days []MovedDay) (recordCount int, err error) {
+	var isRead sync.Map
+	err = checkDayRecords(ctx, days, func(ctx context.Context, name string) ([]byte, error) {
+		isRead.Store(name, nil)
+		return repository.GetDayRecord(ctx, name)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf(`%w; if another location has it, run "cervane backup copy-days", or pass --without-moved-days`, err)
+	} else if err != nil {
+		return 0, err
+	}
+	// The others have moved after the state.
+	names, err := repository.ListDayRecords(ctx)
+	if err != nil {
+		return 0, err
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentRecords)
+	for _, name := range names {
+		if _, wasRead := isRead.Load(name); !wasRead {
+			reads.Go(func() error {
+				_, err := repository.GetDayRecord(ctx, name)
+				return err
+			})
+		}
+	}
+	return len(names), reads.Wait()
+}
+
+// openDayRepository checks the key of a backup of any cluster.
+func (s Source) openDayRepository(ctx context.Context) (*backup.Repository, error) {
+	objects, err := objectstore.Open(s.Location)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := backup.ReadDescriptor(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	key, err := s.loadKey()
+	if err != nil {
+		return nil, err
+	}
+	repository := backup.NewRepository(objects, key, descriptor.ClusterID)
+	_, err = repository.CheckDescriptor(ctx)
+	return repository, err
 }
 
 func connectToDayStore(access *cluster.Access) pb.DayStoreServiceClient {
@@ -75,20 +190,8 @@ func CopyMovedDays(ctx context.Context, access *cluster.Access, source Source) (
 	if access.Config.Settings.ArchiveCount == 0 {
 		return 0, errNoArchive
 	}
-	objects, err := objectstore.Open(source.Location)
+	repository, err := source.openDayRepository(ctx)
 	if err != nil {
-		return 0, err
-	}
-	descriptor, err := backup.ReadDescriptor(ctx, objects)
-	if err != nil {
-		return 0, err
-	}
-	key, err := source.loadKey()
-	if err != nil {
-		return 0, err
-	}
-	repository := backup.NewRepository(objects, key, descriptor.ClusterID)
-	if err := repository.CheckDescriptor(ctx); err != nil {
 		return 0, err
 	}
 	names, err := repository.ListDayRecords(ctx)

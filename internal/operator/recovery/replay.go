@@ -28,6 +28,7 @@ type replayedGroup struct {
 	store      *storage.Store
 	position   core.Position
 	entryCount int
+	movedDays  []MovedDay
 }
 
 // replayedState holds each group of a backup.State, in the order of config.Settings.ListGroups.
@@ -40,7 +41,9 @@ type replayedState struct {
 
 // replayState applies the entries of every group to its snapshot. The caller closes the result.
 func (b *Backup) replayState(ctx context.Context, state *backup.State) (_ *replayedState, err error) {
-	ids := state.Cluster.Settings.ListGroups()
+	ids := slices.DeleteFunc(state.Cluster.Settings.ListGroups(), func(id config.NodeID) bool {
+		return !slices.ContainsFunc(state.Groups, func(groupCopy backup.GroupCopy) bool { return groupCopy.Group == id.GetGroupName() })
+	})
 	replayed := &replayedState{groups: make([]replayedGroup, len(ids))}
 	if replayed.directory, err = os.MkdirTemp(b.workDirectory, "replay-"); err != nil {
 		return nil, err
@@ -94,10 +97,29 @@ func (g *replayedGroup) replayCopy(ctx context.Context, cluster *config.Cluster,
 		g.entryCount += len(entries)
 		return ctx.Err()
 	})
+	if err == nil && g.id.Role == config.RoleLedger {
+		err = g.readMovedDays(stateMachine)
+	}
 	if g.position = applier.GetPosition(); err != nil || g.entryCount == 0 {
 		return err
 	}
 	return applier.BeginSnapshot()()
+}
+
+func (g *replayedGroup) readMovedDays(ledger machine.StateMachine) error {
+	encoded, err := ledger.Query(machine.Request{Caller: machine.RoleAdmin, Payload: pb.Encode(dayStateQuery)})(g.store.GetQueryReader())
+	if err != nil {
+		return err
+	}
+	result := &pb.LedgerQueryResult{}
+	if err := result.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	if result.Error != nil {
+		return result.Error
+	}
+	g.movedDays = selectMovedDays(g.id.Group, result)
+	return nil
 }
 
 func (g *replayedGroup) installSnapshot(groupCopy backup.GroupCopy) error {

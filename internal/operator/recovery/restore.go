@@ -76,11 +76,19 @@ func (b *Backup) Restore(ctx context.Context, state *backup.State, directory str
 	return restored, err
 }
 
+// checkStateTime fails for a state that a restore at now refuses.
+func checkStateTime(stateTime, now time.Time) error {
+	if now.Before(stateTime.Add(-maxClockError)) {
+		return fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
+			now.UTC().Format(time.RFC3339), stateTime.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
 // reserveFirstIndex returns the first index of the restored logs, and records it in the backup for later restores.
 func (b *Backup) reserveFirstIndex(ctx context.Context, stateTime time.Time, lastCursor uint64, now time.Time) (uint64, error) {
-	if now.Before(stateTime.Add(-maxClockError)) {
-		return 0, fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
-			now.UTC().Format(time.RFC3339), stateTime.UTC().Format(time.RFC3339))
+	if err := checkStateTime(stateTime, now); err != nil {
+		return 0, err
 	}
 	var record cluster.UsedIndexRecord
 	if content, err := b.objects.GetObject(ctx, cluster.UsedIndexFileName); !errors.Is(err, fs.ErrNotExist) {

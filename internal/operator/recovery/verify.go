@@ -27,21 +27,33 @@ type VerifiedGroup struct {
 	Digest string `json:"digest"`
 }
 
-// Verify authenticates every object of the backup, and replays state as Restore does.
+// Verify authenticates every object of the backup, replays state as Restore does, and requires the days that
+// state has moved.
 func (b *Backup) Verify(ctx context.Context, state *backup.State) (verification Verification, err error) {
 	verification = Verification{ClusterID: b.ClusterID, CapturedAt: state.Time.UTC()}
-	if verification.ObjectCount, err = b.VerifyChunks(); err != nil {
+	if err := checkStateTime(state.Time, time.Now()); err != nil {
 		return verification, err
 	}
+	// The replay comes first, because the retention may delete the state during a long download.
 	replayed, err := b.replayState(ctx, state)
 	if err != nil {
 		return verification, err
 	}
+	var movedDays []MovedDay
 	for _, group := range replayed.groups {
+		movedDays = append(movedDays, group.movedDays...)
 		verification.Groups = append(verification.Groups, VerifiedGroup{
 			Group: group.id.GetGroupName(), EntryCount: group.entryCount, Cursor: group.position.GetCursor(),
 			Digest: fmt.Sprintf("%016x", group.position.Digest),
 		})
 	}
-	return verification, replayed.Close()
+	if err := replayed.Close(); err != nil {
+		return verification, err
+	}
+	if verification.ObjectCount, err = b.VerifyChunks(); err != nil || b.repository == nil || b.SkipsMovedDays {
+		return verification, err
+	}
+	recordCount, err := verifyMovedDays(ctx, b.repository, movedDays)
+	verification.ObjectCount += recordCount
+	return verification, err
 }

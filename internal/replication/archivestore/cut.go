@@ -2,7 +2,6 @@ package archivestore
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -97,22 +96,22 @@ func (q *CutQuery) buildCut(catalog *pb.StoredArchiveCatalog, sequence uint64) *
 }
 
 // IsArchivedFromStart reports whether the chain of group in catalog has received its first entries before the group
-// had applied one. catalog is the state at the end of segment lastSequence.
-func IsArchivedFromStart(source Source, catalog *pb.StoredArchiveCatalog, firstSequence, lastSequence uint64, group string) (isFromStart bool, err error) {
+// had applied one. catalog is the state at the end of segment LastSequence.
+func (q *CutQuery) IsArchivedFromStart(catalog *pb.StoredArchiveCatalog, group string) (isFromStart bool, err error) {
 	chain, isStarted := findGroup(catalog, group).GetChain(), false
-	for sequence := chain.GetFirstSegment(); sequence >= firstSequence && sequence <= lastSequence && err == nil; sequence++ {
-		err = scanSegment(source, sequence, func(segment *segmentReader) error {
+	for sequence := chain.GetFirstSegment(); chain != nil && sequence >= q.FirstSequence && sequence <= q.LastSequence && err == nil; sequence++ {
+		err = scanSegment(q.Source, sequence, func(segment *segmentReader) error {
 			return segment.readRecords(func(record *pb.StoredArchiveRecord) error {
 				isStarted = isStarted || record.GetChain().GetNumber() == chain.Number
 				if !isStarted || record.Group != group || record.GetEntries() == nil {
 					return nil
 				}
 				isFromStart = record.GetEntries().CommittedIndex == 0
-				return io.EOF
+				return errEndOfCopy
 			})
 		})
 	}
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, errEndOfCopy) {
 		err = nil
 	}
 	return isFromStart, err

@@ -75,6 +75,7 @@ type fixture struct {
 	connections []*grpc.ClientConn
 	directory   string
 	objects     *faultyStore
+	key         backup.Key
 	repository  *backup.Repository
 	copier      *backup.Copier
 }
@@ -105,9 +106,9 @@ func newFixture(t *testing.T, archiveCount int) *fixture {
 	f.objects.Store, err = objectstore.Open(objectstore.Location{Address: f.directory})
 	require.NoError(t, err)
 	f.objects.remainingWrites.Store(1e9)
-	key, err := backup.GenerateKey()
+	f.key, err = backup.GenerateKey()
 	require.NoError(t, err)
-	f.repository = backup.NewRepository(f.objects, key, clusterID)
+	f.repository = backup.NewRepository(f.objects, f.key, clusterID)
 	f.restartCopier()
 	return f
 }
@@ -406,7 +407,7 @@ func TestBackupIsEncryptedAndAuthenticated(t *testing.T) {
 	require.NoError(t, err)
 	_, err = backup.NewRepository(f.objects, otherKey, clusterID).NewReader(t.Context(), t.TempDir())
 	requireErrorText(t, err, "was encrypted with key_id=")
-	_, err = backup.NewRepository(f.objects, otherKey, "other").ClaimLocation(t.Context())
+	_, err = backup.NewRepository(f.objects, otherKey, "other").ClaimLocation(t.Context(), nil)
 	requireErrorText(t, err, "holds a backup of cluster_id=cluster")
 
 	otherChunk, err := os.ReadFile(paths[1])
@@ -416,10 +417,11 @@ func TestBackupIsEncryptedAndAuthenticated(t *testing.T) {
 		_, err = f.openReader().VerifyChunks()
 		requireErrorText(t, err, expected)
 	}
-	// The next manifest notices a deleted chunk, and the copy after it stores the chunk again.
-	require.NoError(t, os.Remove(paths[0]))
+	// The pruning notices a chunk that is deleted during a copy, and the next copy stores it again.
+	f.objects.beforeManifest = func() { require.NoError(t, os.Remove(paths[0])) }
 	f.appendEntries(time.Hour, ledger)
 	requireErrorText(t, f.copier.CopyArchives(t.Context()), "has been deleted")
+	f.objects.beforeManifest = nil
 	f.copyArchives()
 	f.requireState(time.Time{}, 20, 10)
 }

@@ -13,24 +13,33 @@ import (
 	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// responseTimeout ends the wait for an archive that is paused or whose disk has stalled.
-const responseTimeout = 30 * time.Second
+const (
+	// responseTimeout ends the wait for an archive that is paused or whose disk has stalled.
+	responseTimeout = 30 * time.Second
+	// barrierSealTimeout is the time for which one archive delays the copy of the others.
+	barrierSealTimeout = 5 * time.Second
+)
 
 // remoteCheckpoint is an open call of ReadCheckpoint, and an archivestore.Source that has one open file at a time.
 type remoteCheckpoint struct {
 	*pb.ArchiveCheckpoint
-	stream pb.BackupService_ReadCheckpointClient
-	cancel context.CancelFunc
+	archiveID config.NodeID
+	stream    pb.BackupService_ReadCheckpointClient
+	cancel    context.CancelFunc
 }
 
 // openCheckpoint seals the archive. The checkpoint stays open until ctx ends or cancel is called.
-func openCheckpoint(ctx context.Context, archive grpc.ClientConnInterface, beginsBarrier bool) (*remoteCheckpoint, error) {
+func openCheckpoint(ctx context.Context, id config.NodeID, archive grpc.ClientConnInterface, beginsBarrier bool) (*remoteCheckpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	if beginsBarrier {
+		defer time.AfterFunc(barrierSealTimeout, cancel).Stop()
+	}
 	stream, err := pb.NewBackupServiceClient(archive).ReadCheckpoint(ctx)
-	checkpoint := &remoteCheckpoint{stream: stream, cancel: cancel}
+	checkpoint := &remoteCheckpoint{archiveID: id, stream: stream, cancel: cancel}
 	var response *pb.CheckpointResponse
 	if err == nil {
 		seal := &pb.CheckpointRequest_Seal{BeginsBarrier: beginsBarrier}

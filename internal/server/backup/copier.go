@@ -25,6 +25,8 @@ const (
 	// maxPinDuration is how long the archives keep their segments for a location that fails. A longer failure
 	// leaves a period to which the cluster cannot be restored, instead of a full disk.
 	maxPinDuration = time.Hour
+	// The chunks are listed once in as many copies as the list has pages of listPageSize names.
+	listPageSize = 1000
 )
 
 // ErrNoCut reports a copy that is stored, but does not end with a consistent cut.
@@ -45,6 +47,10 @@ type Copier struct {
 	config CopierConfig
 	// storedChunks holds the name of each chunk in the repository. It is nil until the repository has been read.
 	storedChunks map[string]bool
+	// copyCountSinceListing counts the copies since the last periodic listing.
+	copyCountSinceListing int
+	// isUnclaimed is the Descriptor.IsUnclaimed of the last copy.
+	isUnclaimed bool
 	// latest is the last manifest. Its files are complete, unless its BackupManifest is nil.
 	latest Manifest
 	// isLatestOpen is true if this Copier has written latest, and so may replace it.
@@ -52,6 +58,8 @@ type Copier struct {
 	// isPruningDue is set by each new manifest.
 	isPruningDue bool
 	cutTimeMS    int64
+	// copiedCatalogs are those of the last copy that this Copier has stored.
+	copiedCatalogs []*pb.StoredArchiveCatalog
 	// pinned keeps the segments that follow the last copy.
 	pinned   []*remoteCheckpoint
 	pinnedAt time.Time
@@ -90,6 +98,12 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An archive that is cut off has nothing to add, and may have a successor that writes to the location.
+	catalogs := sealed.listCatalogs()
+	if sealed.cutErr != nil && slices.EqualFunc(catalogs, c.copiedCatalogs, func(a, b *pb.StoredArchiveCatalog) bool { return proto.Equal(a, b) }) {
+		closeCheckpoints(sealed.checkpoints)
+		return sealed.cutErr
+	}
 	if err := c.storeManifest(ctx, sealed); err != nil {
 		closeCheckpoints(sealed.checkpoints)
 		if status.Code(err) == codes.DataLoss {
@@ -100,8 +114,8 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 		return err
 	}
 	c.Close()
-	c.pinned, c.pinnedAt = sealed.checkpoints, time.Now()
-	// Only a backup with a present cut loses older ones. That also excludes an archive that has been replaced.
+	c.pinned, c.pinnedAt, c.copiedCatalogs = sealed.checkpoints, time.Now(), catalogs
+	// Only a backup with a present cut loses older ones. No group renews its lease with an archive that has been replaced.
 	if sealed.cutErr != nil || !c.isPruningDue {
 		return sealed.cutErr
 	}
@@ -111,18 +125,27 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 // refreshRepository reads the repository again unless it still has the latest manifest. Another copy of the backup can
 // take the place of the known one, as when a file system is mounted after the archive has started.
 func (c *Copier) refreshRepository(ctx context.Context) error {
-	isNew, err := c.config.Repository.ClaimLocation(ctx)
+	descriptor, isNew, err := c.config.Repository.openLocation(ctx)
 	if err != nil {
 		return err
 	}
+	c.isUnclaimed = descriptor.IsUnclaimed
 	names, err := c.config.Repository.objects.ListObjects(ctx, manifestDirectory)
-	if err != nil || !isNew && c.storedChunks != nil && slices.Contains(names, c.latest.name) {
+	c.copyCountSinceListing++
+	switch {
+	case err != nil:
 		return err
+	case isNew || c.storedChunks == nil || !slices.Contains(names, c.latest.name):
+		return c.readRepository(ctx)
+	case c.copyCountSinceListing*listPageSize >= len(c.storedChunks):
+		// Something else may have deleted a chunk.
+		c.copyCountSinceListing = 0
+		return c.listStoredChunks(ctx)
 	}
-	return c.readRepository(ctx)
+	return nil
 }
 
-// sealedArchives holds an open checkpoint of each archive.
+// sealedArchives holds an open checkpoint of each archive that answers. Without cutErr, every archive does.
 type sealedArchives struct {
 	checkpoints []*remoteCheckpoint
 	// groups lists the groups of each archive.
@@ -130,6 +153,13 @@ type sealedArchives struct {
 	timeMS int64
 	// cutErr is nil if the checkpoints form a consistent cut.
 	cutErr error
+}
+
+func (s *sealedArchives) listCatalogs() (catalogs []*pb.StoredArchiveCatalog) {
+	for _, checkpoint := range s.checkpoints {
+		catalogs = append(catalogs, checkpoint.Catalog)
+	}
+	return catalogs
 }
 
 // listGroupsByArchive returns the names of each archive's groups.
@@ -157,11 +187,21 @@ func (c *Copier) sealArchives(ctx context.Context) (_ *sealedArchives, err error
 	}()
 	needsBarrier := len(expectedGroups) > 1
 	err = runForEachArchive(len(expectedGroups), func(index int, id config.NodeID) (err error) {
-		sealed.checkpoints[index], err = openCheckpoint(ctx, c.config.GetConnection(id), needsBarrier)
+		sealed.checkpoints[index], err = openCheckpoint(ctx, id, c.config.GetConnection(id), needsBarrier)
 		return err
 	})
-	if err != nil {
+	sealed.checkpoints = slices.DeleteFunc(sealed.checkpoints, func(checkpoint *remoteCheckpoint) bool { return checkpoint == nil })
+	if len(sealed.checkpoints) == 0 {
 		return nil, err
+	}
+	for _, checkpoint := range sealed.checkpoints {
+		sealed.timeMS = max(sealed.timeMS, checkpoint.Catalog.GetTimeMs())
+	}
+	if err != nil {
+		// The groups of the other archives are still copied, whatever the result of their barriers.
+		sealed.groups, sealed.cutErr = expectedGroups, fmt.Errorf("%w: %w", ErrNoCut, err)
+		_ = sealed.endBarriers()
+		return sealed, nil
 	}
 	cluster, err := parseCluster(sealed.checkpoints[0].Deployment)
 	if err != nil {
@@ -176,7 +216,6 @@ func (c *Copier) sealArchives(ctx context.Context) (_ *sealedArchives, err error
 	}
 	var blockingGroups []string
 	for index, checkpoint := range sealed.checkpoints {
-		sealed.timeMS = max(sealed.timeMS, checkpoint.Catalog.GetTimeMs())
 		blockingGroups = append(blockingGroups, archivestore.ListBlockingGroups(checkpoint.Catalog, sealed.groups[index])...)
 	}
 	if len(blockingGroups) > 0 {
@@ -258,7 +297,7 @@ func (c *Copier) confirmManifest(ctx context.Context, written Manifest) error {
 	if err != nil || slices.Contains(names, c.latest.name) {
 		return err
 	}
-	if err := c.listStoredChunks(ctx); err != nil || !c.lacksChunks(written.BackupManifest) {
+	if err := c.dropMissingChunks(ctx); err != nil || !c.lacksChunks(written.BackupManifest) {
 		return err
 	}
 	c.storedChunks = nil
@@ -285,7 +324,7 @@ func (c *Copier) recordCut(next *pb.BackupManifest, sealed *sealedArchives) erro
 			barrier.Sequences = append(barrier.Sequences, getLastSegment(archive.Segments).Sequence)
 		}
 		next.Barriers = append(next.Barriers, barrier)
-	case len(next.Archives) == 1 && sealed.cutErr != nil:
+	case len(sealed.groups) == 1 && sealed.cutErr != nil:
 		query := newCutQuery(sealed.checkpoints[0], archive, sealed.groups[0])
 		if c.latest.BackupManifest != nil && isContinuedBy(c.latest.Archives[0], sealed.checkpoints[0]) {
 			query.FirstSequence = max(query.FirstSequence, getLastSegment(c.latest.Archives[0].Segments).Sequence+1)

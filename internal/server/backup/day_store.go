@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"regexp"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,10 +34,9 @@ func (r *Repository) GetDayRecord(ctx context.Context, name string) ([]byte, err
 	return r.getDecrypted(ctx, dayDirectory+"/"+name)
 }
 
-// dayStore is what the DayService needs of a Runner's files.
-type dayStore struct {
-	repository *Repository
-	moveAfter  time.Duration
+// PutDayRecord stores the content of a pb.DayRecord.
+func (r *Repository) PutDayRecord(ctx context.Context, name string, content []byte) error {
+	return r.putEncrypted(ctx, dayDirectory+"/"+name, content)
 }
 
 // DayService implements pb.DayStoreServiceServer. The gateways thus need neither the location's credentials nor its key.
@@ -55,33 +53,37 @@ func (s *DayService) GetDayStorePolicy(ctx context.Context, _ *pb.GetDayStorePol
 		return nil, err
 	}
 	policy := &pb.DayStorePolicy{}
-	if store := s.Runner.dayStore.Load(); store != nil {
-		policy.MoveAfterMs = store.moveAfter.Milliseconds()
+	current, err := s.Runner.loadTarget()
+	if current != nil {
+		policy.MoveAfterMs = current.MoveDaysAfter.Milliseconds()
 	}
-	return policy, nil
+	return policy, err
 }
 
 func (s *DayService) getRepository(ctx context.Context, name string) (*Repository, error) {
-	store := s.Runner.dayStore.Load()
-	switch err := s.Authorize(ctx); {
+	if err := s.Authorize(ctx); err != nil {
+		return nil, err
+	}
+	current, err := s.Runner.loadTarget()
+	switch {
 	case err != nil:
 		return nil, err
 	case !dayRecordName.MatchString(name):
 		return nil, status.Errorf(codes.InvalidArgument, "name=%.80q, expected DATE-ledger-NUMBER-DIGEST-CURSOR", name)
-	case store == nil:
+	case current == nil:
 		return nil, status.Error(codes.FailedPrecondition, `the cluster has no continuous backup; see "cervane backup enable"`)
 	}
-	return store.repository, nil
+	return current.repository, nil
 }
 
 // PutDayRecord implements the day store service.
 func (s *DayService) PutDayRecord(ctx context.Context, record *pb.DayRecord) (*pb.PutDayRecordResponse, error) {
 	repository, err := s.getRepository(ctx, record.Name)
 	if err == nil {
-		err = repository.CheckDescriptor(ctx)
+		err = repository.checkClaim(ctx)
 	}
 	if err == nil {
-		err = repository.putEncrypted(ctx, dayDirectory+"/"+record.Name, record.Content)
+		err = repository.PutDayRecord(ctx, record.Name, record.Content)
 	}
 	return &pb.PutDayRecordResponse{}, err
 }

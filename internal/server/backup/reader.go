@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// ErrExpired reports a chunk that the retention has deleted since the Reader has read the manifests.
+var ErrExpired = errors.New("the backup's retention has deleted it meanwhile")
+
 // Reader finds states in a backup. The results read from it while its context is live.
 type Reader struct {
 	// Manifests is sorted by age, oldest first.
@@ -32,11 +37,13 @@ type Reader struct {
 	// cacheDirectory holds the chunks of segments, which every group reads, in plain text.
 	cacheDirectory string
 	downloads      singleflight.Group
+	// expiredChunks has the ID of each chunk of Manifests that no manifest lists any more.
+	expiredChunks sync.Map
 }
 
 // NewReader checks the key and reads the manifests. The caller removes cacheDirectory, which must be private.
 func (r *Repository) NewReader(ctx context.Context, cacheDirectory string) (*Reader, error) {
-	if err := r.CheckDescriptor(ctx); err != nil {
+	if _, err := r.CheckDescriptor(ctx); err != nil {
 		return nil, err
 	}
 	manifests, err := r.ReadManifests(ctx)
@@ -63,7 +70,7 @@ type State struct {
 	Cluster *config.Cluster
 	// DataDirectory, which holds the directories of a host's nodes, and BindHost are empty if they are unknown.
 	DataDirectory, BindHost string
-	// Groups has a copy of each group of Cluster.
+	// Groups has a copy of each group of Cluster, except those that were added after Time.
 	Groups []GroupCopy
 }
 
@@ -71,11 +78,11 @@ type State struct {
 func (r *Reader) FindState(limit time.Time) (best *State, err error) {
 	manifests := slices.Clone(r.Manifests)
 	slices.SortStableFunc(manifests, func(a, b Manifest) int { return cmp.Compare(a.CutTimeMs, b.CutTimeMs) })
-	for _, manifest := range slices.Backward(manifests) {
+	for index, manifest := range slices.Backward(manifests) {
 		if manifest.CutTimeMs == 0 || best != nil && manifest.CutTimeMs <= best.Time.UnixMilli() {
 			break
 		}
-		state, err := r.searchManifest(manifest.BackupManifest, limit)
+		state, err := r.searchManifest(manifest.BackupManifest, manifests[max(index-1, 0)].BackupManifest, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -100,8 +107,28 @@ func newCutQuery(source archivestore.Source, archive *pb.BackupArchive, groups [
 	}
 }
 
-// searchManifest returns nil if manifest has no cut up to limit.
-func (r *Reader) searchManifest(manifest *pb.BackupManifest, limit time.Time) (*State, error) {
+// listAddedGroups returns the archivestore.CutQuery.AddedGroups of a manifest with one archive, whose predecessor is previous.
+func listAddedGroups(query archivestore.CutQuery, archive *pb.BackupArchive, previous *pb.BackupManifest) (added []string, err error) {
+	cluster, err := parseCluster(previous.Deployment)
+	if err != nil {
+		return nil, err
+	}
+	previousGroups := slices.Concat(listGroupsByArchive(cluster.Settings)...)
+	for _, group := range query.Groups {
+		if slices.Contains(previousGroups, group) {
+			continue
+		}
+		if isFromStart, err := query.IsArchivedFromStart(archive.Catalog, group); err != nil {
+			return nil, err
+		} else if isFromStart {
+			added = append(added, group)
+		}
+	}
+	return added, nil
+}
+
+// searchManifest returns nil if manifest has no cut up to limit. previous has the preceding cut, or is any other.
+func (r *Reader) searchManifest(manifest, previous *pb.BackupManifest, limit time.Time) (*State, error) {
 	cluster, err := parseCluster(manifest.Deployment)
 	if err != nil {
 		return nil, err
@@ -126,6 +153,8 @@ func (r *Reader) searchManifest(manifest *pb.BackupManifest, limit time.Time) (*
 		query.Limit = time.UnixMilli(limitMS)
 		if barrier != nil {
 			query.FirstSequence, query.LastSequence = barrier.Sequences[index], barrier.Sequences[index]
+		} else if query.AddedGroups, err = listAddedGroups(query, archive, previous); err != nil {
+			return nil, err
 		}
 		for query.LastSequence >= query.FirstSequence && findSegment(archive.Segments, query.LastSequence).StartTimeMs > limitMS {
 			query.LastSequence--
@@ -158,23 +187,47 @@ func (r *Reader) FindLatestCopy(group string) (latest GroupCopy, isFound bool) {
 	return latest, isFound
 }
 
-// VerifyChunks downloads and authenticates every chunk that a manifest lists.
-func (r *Reader) VerifyChunks() (chunkCount int, err error) {
-	isListed := map[string]bool{}
-	downloads, ctx := errgroup.WithContext(r.ctx)
-	downloads.SetLimit(transferCount)
-	for _, manifest := range r.Manifests {
-		for _, id := range listChunks(manifest.BackupManifest) {
-			if !isListed[string(id)] {
-				isListed[string(id)] = true
-				downloads.Go(func() error {
-					_, err := r.repository.getChunk(ctx, id)
-					return err
-				})
+// getChunk tells a chunk that has expired from one that is lost.
+func (r *Reader) getChunk(ctx context.Context, id []byte) ([]byte, error) {
+	content, err := r.repository.getChunk(ctx, id)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return content, err
+	}
+	if _, isExpired := r.expiredChunks.Load(string(id)); !isExpired {
+		current, readErr := r.repository.ReadManifests(ctx)
+		if readErr != nil || len(current) == 0 {
+			return nil, errors.Join(err, readErr)
+		}
+		isListed := collectChunks(current)
+		for earlierID := range collectChunks(r.Manifests) {
+			if !isListed[earlierID] {
+				r.expiredChunks.Store(earlierID, nil)
 			}
 		}
+		if isListed[string(id)] {
+			return nil, err
+		}
 	}
-	return len(isListed), downloads.Wait()
+	return nil, fmt.Errorf("get %s: %w", formatChunkName(id), ErrExpired)
+}
+
+// VerifyChunks downloads and authenticates every chunk that a manifest lists, unless it expires meanwhile.
+func (r *Reader) VerifyChunks() (chunkCount int, err error) {
+	var intactCount atomic.Int64
+	downloads, ctx := errgroup.WithContext(r.ctx)
+	downloads.SetLimit(transferCount)
+	for id := range collectChunks(r.Manifests) {
+		downloads.Go(func() error {
+			_, err := r.getChunk(ctx, []byte(id))
+			if errors.Is(err, ErrExpired) {
+				return nil
+			}
+			intactCount.Add(1)
+			return err
+		})
+	}
+	err = downloads.Wait()
+	return int(intactCount.Load()), err
 }
 
 func (r *Reader) getCachedChunk(id []byte) ([]byte, error) {
@@ -184,7 +237,7 @@ func (r *Reader) getCachedChunk(id []byte) ([]byte, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			return content, err
 		}
-		if content, err = r.repository.getChunk(r.ctx, id); err != nil {
+		if content, err = r.getChunk(r.ctx, id); err != nil {
 			return content, err
 		}
 		return content, atomicfile.Write(path, content)
@@ -211,7 +264,7 @@ func (s *archiveSource) OpenSnapshot(origin *pb.StoredChainOrigin) (io.ReadClose
 	if index < 0 {
 		return nil, fmt.Errorf("the backup's manifest lacks the snapshot of group=%s at index=%d", origin.Group, origin.Index)
 	}
-	return joinChunks(s.archive.Origins[index].Chunks, func(id []byte) ([]byte, error) { return s.repository.getChunk(s.ctx, id) }), nil
+	return joinChunks(s.archive.Origins[index].Chunks, func(id []byte) ([]byte, error) { return s.getChunk(s.ctx, id) }), nil
 }
 
 func joinChunks(ids [][]byte, getChunk func(id []byte) ([]byte, error)) io.ReadCloser {

@@ -6,11 +6,11 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -49,26 +49,6 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-// Descriptor is the only plain text of a backup.
-type Descriptor struct {
-	Version   int    `json:"version"`
-	ClusterID string `json:"cluster_id"`
-	// KeyID tells a wrong key from a damaged backup.
-	KeyID string `json:"key_id"`
-}
-
-// ReadDescriptor returns fs.ErrNotExist if objects holds no backup.
-func ReadDescriptor(ctx context.Context, objects objectstore.Store) (descriptor Descriptor, err error) {
-	content, err := objects.GetObject(ctx, DescriptorName)
-	if err == nil {
-		err = json.Unmarshal(content, &descriptor)
-	}
-	if err != nil {
-		return descriptor, fmt.Errorf("read the backup's %s: %w", DescriptorName, err)
-	}
-	return descriptor, nil
-}
-
 // Repository reads and writes the objects of one cluster's backup.
 type Repository struct {
 	objects    objectstore.Store
@@ -80,42 +60,6 @@ type Repository struct {
 func NewRepository(objects objectstore.Store, key Key, clusterID string) *Repository {
 	keyID := hex.EncodeToString(key.computeMAC([]byte("key ID"))[:8])
 	return &Repository{objects: objects, key: key, descriptor: Descriptor{Version: FormatVersion, ClusterID: clusterID, KeyID: keyID}}
-}
-
-// CheckDescriptor fails unless the location holds a backup of the repository's format, cluster and key.
-func (r *Repository) CheckDescriptor(ctx context.Context) error {
-	switch actual, err := ReadDescriptor(ctx, r.objects); {
-	case err != nil:
-		return err
-	case actual.ClusterID != r.descriptor.ClusterID:
-		return fmt.Errorf("the location holds a backup of cluster_id=%s, expected %s; each cluster needs its own",
-			actual.ClusterID, r.descriptor.ClusterID)
-	case actual.Version != FormatVersion:
-		return fmt.Errorf("the location holds a backup of version=%d, expected %d", actual.Version, FormatVersion)
-	case actual.KeyID != r.descriptor.KeyID:
-		return fmt.Errorf("the backup was encrypted with key_id=%s, but the key has key_id=%s", actual.KeyID, r.descriptor.KeyID)
-	}
-	return nil
-}
-
-// ClaimLocation is CheckDescriptor that starts a backup in a location without one, and then reports that.
-func (r *Repository) ClaimLocation(ctx context.Context) (isNew bool, err error) {
-	if err := r.CheckDescriptor(ctx); !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	// The copier deletes every object in these directories that no manifest lists.
-	for _, directory := range []string{manifestDirectory, chunkDirectory} {
-		if names, err := r.objects.ListObjects(ctx, directory); err != nil {
-			return false, err
-		} else if len(names) > 0 {
-			return false, fmt.Errorf("the location holds %s but no %s, expected an empty one", names[0], DescriptorName)
-		}
-	}
-	content, err := json.MarshalIndent(r.descriptor, "", "  ")
-	if err != nil {
-		return false, err
-	}
-	return true, r.objects.PutObject(ctx, DescriptorName, append(content, '\n'))
 }
 
 func (r *Repository) putEncrypted(ctx context.Context, name string, content []byte) error {
@@ -155,6 +99,9 @@ func (r *Repository) getChunk(ctx context.Context, id []byte) ([]byte, error) {
 	content, err := r.getDecrypted(ctx, formatChunkName(id))
 	if err == nil && !hmac.Equal(r.key.computeMAC(content), id) {
 		return nil, fmt.Errorf("the backup's object %s has the content of another", formatChunkName(id))
+	}
+	if errors.Is(err, errDamaged) {
+		return nil, fmt.Errorf("%w; once you delete it, a running backup stores it again if the last state needs it", err)
 	}
 	return content, err
 }
@@ -232,4 +179,64 @@ func listChunks(manifest *pb.BackupManifest) (ids [][]byte) {
 		}
 	}
 	return ids
+}
+
+// collectChunks returns the IDs of the manifests' chunks as a set.
+func collectChunks(manifests []Manifest) map[string]bool {
+	isListed := map[string]bool{}
+	for _, manifest := range manifests {
+		for _, id := range listChunks(manifest.BackupManifest) {
+			isListed[string(id)] = true
+		}
+	}
+	return isListed
+}
+
+// checkLastState fails unless the location has a cut at cutTimeMS or later, and each chunk of the last one. It reads no
+// chunk. A copier may run meanwhile.
+func (r *Repository) checkLastState(ctx context.Context, cutTimeMS int64) error {
+	if err := r.checkClaim(ctx); err != nil {
+		return err
+	}
+	earlier, err := r.readLastCutManifest(ctx, cutTimeMS)
+	if err != nil {
+		return err
+	}
+	names, err := r.objects.ListObjects(ctx, chunkDirectory)
+	if err != nil {
+		return err
+	}
+	missingIDs := slices.DeleteFunc(listChunks(earlier.BackupManifest), func(id []byte) bool {
+		_, isStored := slices.BinarySearch(names, formatChunkName(id))
+		return isStored
+	})
+	if len(missingIDs) == 0 {
+		return nil
+	}
+	// The retention may have deleted a chunk that the next manifest no longer lists.
+	later, err := r.readLastCutManifest(ctx, cutTimeMS)
+	if err != nil {
+		return err
+	}
+	isListed := collectChunks([]Manifest{later})
+	if index := slices.IndexFunc(missingIDs, func(id []byte) bool { return isListed[string(id)] }); index >= 0 {
+		return fmt.Errorf("the location lacks %s, which the last state needs", formatChunkName(missingIDs[index]))
+	}
+	return nil
+}
+
+func (r *Repository) readLastCutManifest(ctx context.Context, minCutTimeMS int64) (last Manifest, err error) {
+	manifests, err := r.ReadManifests(ctx)
+	if err != nil {
+		return last, err
+	}
+	for _, manifest := range manifests {
+		if manifest.CutTimeMs >= last.GetCutTimeMs() {
+			last = manifest
+		}
+	}
+	if last.GetCutTimeMs() < minCutTimeMS {
+		return last, fmt.Errorf("the location's last state has cut_time_ms=%d, expected at least %d", last.GetCutTimeMs(), minCutTimeMS)
+	}
+	return last, nil
 }

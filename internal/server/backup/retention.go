@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,15 @@ func (c *Copier) listStoredChunks(ctx context.Context) error {
 	return nil
 }
 
+// dropMissingChunks is listStoredChunks for the time after a seal. It adds no chunk, so that the pruning spares those
+// that a successor of this archive has stored since, and is about to list.
+func (c *Copier) dropMissingChunks(ctx context.Context) error {
+	known := c.storedChunks
+	err := c.listStoredChunks(ctx)
+	maps.DeleteFunc(c.storedChunks, func(name string, _ bool) bool { return !known[name] })
+	return err
+}
+
 func (c *Copier) lacksChunks(manifest *pb.BackupManifest) bool {
 	return slices.ContainsFunc(listChunks(manifest), func(id []byte) bool { return !c.storedChunks[formatChunkName(id)] })
 }
@@ -51,7 +61,7 @@ func (c *Copier) pruneRepository(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.listStoredChunks(ctx); err != nil {
+	if err := c.dropMissingChunks(ctx); err != nil {
 		return err
 	}
 	if c.latest.BackupManifest == nil {

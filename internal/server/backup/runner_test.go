@@ -10,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -44,4 +47,80 @@ func TestStatusReportsAStoreThatDoesNotAnswer(t *testing.T) {
 	if status := runner.GetStatus(); !strings.Contains(status.Problem, "has not ended within 10s") {
 		t.Errorf("status={%v}, expected an overdue copy", status)
 	}
+}
+
+// newRunner returns a runner that has not started, and whose second copy is an hour after its first.
+func (f *fixture) newRunner() *backup.Runner {
+	runner := &backup.Runner{
+		CredentialsDirectory: f.TempDir(), ClusterID: clusterID, Logger: slog.New(slog.DiscardHandler),
+		GetSettings:   func() config.Settings { return f.settings },
+		GetConnection: func(id config.NodeID) grpc.ClientConnInterface { return f.connections[id.Member-1] },
+	}
+	settings := config.Backup{Location: objectstore.Location{Address: f.directory}, Interval: time.Hour, Retention: time.Hour}
+	require.NoError(f, settings.Save(runner.CredentialsDirectory))
+	require.NoError(f, f.key.Save(filepath.Join(runner.CredentialsDirectory, backup.KeyFileName)))
+	return runner
+}
+
+func (f *fixture) startRunner(runner *backup.Runner) {
+	var run sync.WaitGroup
+	run.Go(func() { _ = runner.Run(f.Context()) })
+	f.Cleanup(run.Wait)
+}
+
+// waitForCut returns the first status with a cut that isAwaited accepts.
+func (f *fixture) waitForCut(runner *backup.Runner, isAwaited func(*pb.BackupStatus) bool) *pb.BackupStatus {
+	f.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if status := runner.CheckStatus(f.Context(), true); status.CutTimeMs != 0 && isAwaited(status) {
+			return status
+		} else if time.Now().After(deadline) {
+			f.Fatalf("status={%v} after a minute, expected another", status)
+		}
+	}
+}
+
+func (f *fixture) claimLocation() {
+	_, err := f.repository.ClaimLocation(f.Context(), nil)
+	require.NoError(f, err)
+}
+
+func putDayRecord(ctx context.Context, runner *backup.Runner) error {
+	service := &backup.DayService{Runner: runner, Authorize: func(context.Context) error { return nil }}
+	_, err := service.PutDayRecord(ctx, &pb.DayRecord{Name: "2027-01-01-ledger-1-0123456789abcdef-1"})
+	return err
+}
+
+func TestStatusReportsADeletedChunkAndHasItStoredAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.claimLocation()
+	runner := f.newRunner()
+	f.startRunner(runner)
+	isComplete := func(status *pb.BackupStatus) bool { return status.Problem == "" }
+	f.waitForCut(runner, isComplete)
+	f.deleteFirstChunk()
+	if status := runner.CheckStatus(t.Context(), true); !strings.Contains(status.Problem, "which the last state needs") {
+		t.Errorf("status={%v}, expected a missing chunk", status)
+	}
+	f.waitForCut(runner, isComplete)
+	f.requireState(time.Time{}, 10, 10)
+}
+
+func TestDayStoreServesBeforeTheFirstCopy(t *testing.T) {
+	f := newFixture(t, 1)
+	f.claimLocation()
+	require.NoError(t, putDayRecord(t.Context(), f.newRunner()))
+}
+
+func TestLocationThatWasFoundEmptyTakesNoDayUntilItIsClaimed(t *testing.T) {
+	f := newFixture(t, 1)
+	runner := f.newRunner()
+	f.startRunner(runner)
+	if status := f.waitForCut(runner, func(*pb.BackupStatus) bool { return true }); !strings.Contains(status.Problem, "was found empty") {
+		t.Errorf("status={%v}, expected an unclaimed location", status)
+	}
+	requireErrorText(t, putDayRecord(t.Context(), runner), "was found empty")
+	f.claimLocation()
+	require.NoError(t, putDayRecord(t.Context(), runner))
 }

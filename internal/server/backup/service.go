@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -35,15 +37,33 @@ type Service struct {
 	Authorize func(ctx context.Context) error
 	// DescribeDeployment reads the archive's present files.
 	DescribeDeployment func() (*pb.BackupDeployment, error)
-	GetStatus          func() *pb.BackupStatus
+	// AuthorizeAdmin returns a gRPC status unless the caller is the operator.
+	AuthorizeAdmin func(ctx context.Context) error
+	Runner         *Runner
 }
 
 // GetBackupStatus implements the backup service.
-func (s *Service) GetBackupStatus(ctx context.Context, _ *pb.GetBackupStatusRequest) (*pb.BackupStatus, error) {
+func (s *Service) GetBackupStatus(ctx context.Context, request *pb.GetBackupStatusRequest) (*pb.BackupStatus, error) {
 	if err := s.Authorize(ctx); err != nil {
 		return nil, err
 	}
-	return s.GetStatus(), nil
+	return s.Runner.CheckStatus(ctx, request.ChecksObjects), nil
+}
+
+// ClaimBackupDirectory implements the backup service.
+func (s *Service) ClaimBackupDirectory(ctx context.Context, request *pb.ClaimBackupDirectoryRequest) (*pb.BackupClaim, error) {
+	if err := s.AuthorizeAdmin(ctx); err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(request.Directory) {
+		return nil, status.Errorf(codes.InvalidArgument, "directory=%q, expected an absolute path", request.Directory)
+	}
+	objects, err := objectstore.Open(objectstore.Location{Address: request.Directory})
+	if err != nil {
+		return nil, err
+	}
+	repository := &Repository{objects: objects, descriptor: Descriptor{Version: FormatVersion, ClusterID: request.ClusterId, KeyID: request.KeyId}}
+	return repository.ClaimLocation(ctx, request.Claim)
 }
 
 // ReadCheckpoint implements the backup service.

@@ -48,28 +48,30 @@ func (c *Copier) copyAllFiles(ctx context.Context, checkpoints []*remoteCheckpoi
 	u := &uploader{repository: c.config.Repository, storedChunks: c.storedChunks}
 	u.uploads, u.ctx = errgroup.WithContext(ctx)
 	u.uploads.SetLimit(transferCount)
-	for index, checkpoint := range checkpoints {
+	for _, checkpoint := range checkpoints {
 		var previous *pb.BackupArchive
-		if index < len(c.latest.GetArchives()) {
-			previous = c.latest.Archives[index]
+		for _, copied := range c.latest.GetArchives() {
+			if isContinuedBy(copied, checkpoint) {
+				previous = copied
+			}
 		}
 		archive, err := u.copyFiles(checkpoint, previous, keepsAll)
 		if err != nil {
-			return nil, cmp.Or(u.uploads.Wait(), fmt.Errorf("copy the files of archive-%d: %w", index+1, err))
+			return nil, cmp.Or(u.uploads.Wait(), fmt.Errorf("copy the files of %s: %w", checkpoint.archiveID, err))
 		}
 		archives = append(archives, archive)
 	}
 	return archives, u.uploads.Wait()
 }
 
-// copyFiles uploads the files of checkpoint that previous, which may be nil, lacks. The result keeps the origins of
-// previous that reach the time between the two, or with keepsAll every one.
+// copyFiles uploads the files of checkpoint that previous, which it continues or is nil, lacks. The result keeps the
+// origins of previous that reach the time between the two, or with keepsAll every one.
 func (u *uploader) copyFiles(
 	checkpoint *remoteCheckpoint, previous *pb.BackupArchive, keepsAll bool,
 ) (*pb.BackupArchive, error) {
 	archive := &pb.BackupArchive{Catalog: checkpoint.Catalog}
 	var copiedSegments []*pb.BackupSegment
-	if previous != nil && isContinuedBy(previous, checkpoint) {
+	if previous != nil {
 		copiedSegments = previous.Segments
 		archive.Origins = slices.DeleteFunc(slices.Clone(previous.Origins), func(stored *pb.BackupOrigin) bool {
 			return !keepsAll && !slices.ContainsFunc(archivestore.ListOrigins(previous.Catalog), matchOrigin(stored.Origin))

@@ -23,8 +23,9 @@ func (e *Environment) startBackup(store *archivestore.Store, archive *logarchive
 		GetConnection: func(archive config.NodeID) grpc.ClientConnInterface { return e.network.GetConnection(archive) },
 	}
 	pb.RegisterBackupServiceServer(e.Server, &backup.Service{
-		Store: store, ConfirmLeases: archive.ConfirmLeases, DescribeDeployment: e.describeDeployment, GetStatus: runner.GetStatus,
-		Authorize: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleArchive) },
+		Store: store, ConfirmLeases: archive.ConfirmLeases, DescribeDeployment: e.describeDeployment, Runner: runner,
+		AuthorizeAdmin: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin) },
+		Authorize:      func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleArchive) },
 	})
 	if e.ID == config.BackupArchiveID {
 		pb.RegisterDayStoreServiceServer(e.Server, &backup.DayService{

@@ -1,9 +1,7 @@
 package days
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -98,33 +96,9 @@ func (m *dayMover) moveDueDays(ctx context.Context, ledger uint32) error {
 
 // moveDay checks each record against the digests of seal, and the stored copy against that record.
 func (m *dayMover) moveDay(ctx context.Context, ledger uint32, seal *pb.DaySeal) error {
-	var encodedIndex []byte
-	for _, part := range archive.ListIndexParts(seal) {
-		content, err := m.copyRecord(ctx, ledger, seal, part)
-		if err != nil {
-			return err
-		}
-		encodedIndex = append(encodedIndex, content...)
-	}
-	index := &pb.ArchiveIndex{}
-	if err := errors.Join(checkDigest(encodedIndex, seal.IndexSha256), index.UnmarshalVT(encodedIndex)); err != nil {
-		return fmt.Errorf("the index: %w", err)
-	}
-	for blocks := index.Blocks; len(blocks) > 0; {
-		count := 1
-		for count < len(blocks) && blocks[count].Location.Cursor == blocks[0].Location.Cursor {
-			count++
-		}
-		content, err := m.copyRecord(ctx, ledger, seal, blocks[count-1].Location)
-		if err != nil {
-			return err
-		}
-		for _, block := range blocks[:count] {
-			if err := checkDigest(content[block.Location.Offset:][:block.Location.Size], block.Sha256); err != nil {
-				return fmt.Errorf("the block at cursor=%d: %w", block.Location.Cursor, err)
-			}
-		}
-		blocks = blocks[count:]
+	err := archive.CheckRecords(seal, func(last *pb.ArchiveLocation) ([]byte, error) { return m.copyRecord(ctx, ledger, seal, last) })
+	if err != nil {
+		return err
 	}
 	// The operator may have changed the location since the first record.
 	if err := m.checkStored(ctx, ledger, seal); err != nil {
@@ -155,11 +129,4 @@ func (m *dayMover) copyRecord(ctx context.Context, ledger uint32, seal *pb.DaySe
 	defer cancel()
 	record := &pb.DayRecord{Name: archive.FormatRecordName(seal, ledger, last.Cursor), Content: content}
 	return content, backup.StoreDayRecord(ctx, m.store, record)
-}
-
-func checkDigest(content, expected []byte) error {
-	if actual := sha256.Sum256(content); !bytes.Equal(actual[:], expected) {
-		return fmt.Errorf("sha256=%x, expected %x", actual, expected)
-	}
-	return nil
 }

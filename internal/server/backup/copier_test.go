@@ -1,0 +1,109 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/backup"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (f *fixture) deleteFirstChunk() {
+	paths, err := filepath.Glob(filepath.Join(f.directory, "chunks", "*"))
+	require.NoError(f, err)
+	require.NoError(f, os.Remove(paths[0]))
+}
+
+func TestNextCopyStoresADeletedChunkAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	f.deleteFirstChunk()
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	f.requireState(time.Time{}, 20, 20)
+}
+
+func TestArchiveThatIsCutOffStopsWriting(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	require.NoError(t, errors.Join(f.stores[0].SetAttached(ledger, false), f.stores[0].SetAttached(shard, false)))
+	requireErrorText(t, f.copier.CopyArchives(t.Context()), "not attached")
+	// A successor's retention deletes the manifest.
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "manifests")))
+	f.objects.remainingWrites.Store(0)
+	requireErrorText(t, f.copier.CopyArchives(t.Context()), "not attached")
+}
+
+func TestPruningKeepsAChunkThatHasAppearedSinceTheSeal(t *testing.T) {
+	f := newFixture(t, 1)
+	const name = "chunks/uploaded-by-a-successor"
+	f.objects.beforeManifest = func() { require.NoError(t, f.objects.Store.PutObject(t.Context(), name, nil)) }
+	f.copyArchives()
+	_, err := f.objects.GetObject(t.Context(), name)
+	require.NoError(t, err)
+	f.objects.beforeManifest = nil
+	f.appendEntries(time.Hour, ledger)
+	f.copyArchives()
+	if _, err := f.objects.GetObject(t.Context(), name); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the unlisted chunk has error=%v after the next pruning, expected %v", err, os.ErrNotExist)
+	}
+}
+
+func TestArchiveThatIsDownEndsTheCutsButNotTheCopies(t *testing.T) {
+	f := newFixture(t, 2)
+	require.NoError(t, f.connections[1].Close())
+	for _, expectedIndex := range []uint64{10, 20} {
+		f.appendEntries(time.Second, ledger)
+		requireErrorText(t, f.copier.CopyArchives(t.Context()), "without a consistent cut: archive-2")
+		reader := f.openReader()
+		if latest, _ := reader.FindLatestCopy(ledger); latest.Last.Index != expectedIndex || len(reader.Manifests) != 1 {
+			t.Errorf("last_index=%d in %d manifests, expected %d in one", latest.Last.Index, len(reader.Manifests), expectedIndex)
+		}
+	}
+	_, err := f.readLastIndexes(time.Time{})
+	requireErrorText(t, err, "no consistent cut yet")
+}
+
+func TestVerificationTellsAnExpiredChunkFromALostOne(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	reader := f.openReader()
+	for range 6 {
+		f.appendEntries(2*time.Hour, ledger, shard)
+		f.saveSnapshot(ledger, nil)
+		f.saveSnapshot(shard, nil)
+		f.copyArchives()
+	}
+	if count, err := reader.VerifyChunks(); err != nil || count != 0 {
+		t.Errorf("VerifyChunks = %d, %v; expected every chunk to have expired", count, err)
+	}
+	if _, err := reader.FindState(time.Time{}); !errors.Is(err, backup.ErrExpired) {
+		t.Errorf("FindState has error=%v, expected %v", err, backup.ErrExpired)
+	}
+	f.deleteFirstChunk()
+	if _, err := f.openReader().VerifyChunks(); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("VerifyChunks has error=%v, expected %v", err, os.ErrNotExist)
+	}
+}
+
+func TestLocationKeepsItsRetentionUnlessAClaimNamesOne(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, step := range []struct {
+		claim    *pb.BackupClaim
+		expected int64
+	}{
+		{&pb.BackupClaim{RetentionNs: 90}, 90},
+		{&pb.BackupClaim{RetentionNs: 7, KeepsLongerRetention: true}, 90},
+		{&pb.BackupClaim{RetentionNs: 7}, 7},
+	} {
+		if actual, err := f.repository.ClaimLocation(t.Context(), step.claim); err != nil || actual.RetentionNs != step.expected {
+			t.Errorf("ClaimLocation({%v}) = {%v}, %v; expected retention_ns=%d", step.claim, actual, err, step.expected)
+		}
+	}
+}

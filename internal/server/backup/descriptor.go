@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cervane/cervane/internal/base/objectstore"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var errUnclaimed = errors.New(`the location was found empty, so it lacks the earlier states and may be a mount point without its file system; ` +
+	`mount that, or confirm the location with "cervane backup enable"`)
+
+// Descriptor is the only plain text of a backup.
+type Descriptor struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	// KeyID tells a wrong key from a damaged backup.
+	KeyID string `json:"key_id"`
+	// RetentionNS is that of the last claim, or 0.
+	RetentionNS int64 `json:"retention_ns,omitempty"`
+	// IsUnclaimed is true if a Copier has found the location empty, and no operator has claimed it since.
+	IsUnclaimed bool `json:"is_unclaimed,omitempty"`
+}
+
+// ReadDescriptor returns fs.ErrNotExist if objects holds no backup.
+func ReadDescriptor(ctx context.Context, objects objectstore.Store) (descriptor Descriptor, err error) {
+	content, err := objects.GetObject(ctx, DescriptorName)
+	if err == nil {
+		err = json.Unmarshal(content, &descriptor)
+	}
+	if err != nil {
+		return descriptor, fmt.Errorf("read the backup's %s: %w", DescriptorName, err)
+	}
+	return descriptor, nil
+}
+
+// CheckDescriptor fails unless the location holds a backup of the repository's format, cluster and key.
+func (r *Repository) CheckDescriptor(ctx context.Context) (Descriptor, error) {
+	actual, err := ReadDescriptor(ctx, r.objects)
+	switch {
+	case err != nil:
+	case actual.ClusterID != r.descriptor.ClusterID:
+		err = fmt.Errorf("the location holds a backup of cluster_id=%s, expected %s; each cluster needs its own",
+			actual.ClusterID, r.descriptor.ClusterID)
+	case actual.Version != FormatVersion:
+		err = fmt.Errorf("the location holds a backup of version=%d, expected %d", actual.Version, FormatVersion)
+	case actual.KeyID != r.descriptor.KeyID:
+		err = fmt.Errorf("the backup was encrypted with key_id=%s, but the key has key_id=%s", actual.KeyID, r.descriptor.KeyID)
+	}
+	return actual, err
+}
+
+// checkClaim is CheckDescriptor that also fails for a location that no operator has claimed.
+func (r *Repository) checkClaim(ctx context.Context) error {
+	descriptor, err := r.CheckDescriptor(ctx)
+	if err == nil && descriptor.IsUnclaimed {
+		return errUnclaimed
+	}
+	return err
+}
+
+// openLocation is CheckDescriptor that starts an unclaimed backup in a location without one, and then reports that.
+func (r *Repository) openLocation(ctx context.Context) (descriptor Descriptor, isNew bool, err error) {
+	if descriptor, err = r.CheckDescriptor(ctx); !errors.Is(err, fs.ErrNotExist) {
+		return descriptor, false, err
+	}
+	// The copier deletes every object in these directories that no manifest lists.
+	for _, directory := range []string{manifestDirectory, chunkDirectory} {
+		if names, err := r.objects.ListObjects(ctx, directory); err != nil {
+			return descriptor, false, err
+		} else if len(names) > 0 {
+			return descriptor, false, fmt.Errorf("the location holds %s but no %s, expected an empty one", names[0], DescriptorName)
+		}
+	}
+	descriptor = r.descriptor
+	descriptor.IsUnclaimed = true
+	return descriptor, true, r.writeDescriptor(ctx, descriptor)
+}
+
+// ClaimLocation records the operator's decision to use the location, and returns the retention that then holds.
+func (r *Repository) ClaimLocation(ctx context.Context, claim *pb.BackupClaim) (*pb.BackupClaim, error) {
+	stored, _, err := r.openLocation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claimed := r.descriptor
+	if claimed.RetentionNS = claim.GetRetentionNs(); claim.GetKeepsLongerRetention() {
+		claimed.RetentionNS = max(claimed.RetentionNS, stored.RetentionNS)
+	}
+	if claimed != stored {
+		err = r.writeDescriptor(ctx, claimed)
+	}
+	return &pb.BackupClaim{RetentionNs: claimed.RetentionNS}, err
+}
+
+// NewClaimRequest returns the request by which a log archive runs ClaimLocation in a directory of its host.
+func (r *Repository) NewClaimRequest(directory string, claim *pb.BackupClaim) *pb.ClaimBackupDirectoryRequest {
+	return &pb.ClaimBackupDirectoryRequest{Directory: directory, ClusterId: r.descriptor.ClusterID, KeyId: r.descriptor.KeyID, Claim: claim}
+}
+
+func (r *Repository) writeDescriptor(ctx context.Context, descriptor Descriptor) error {
+	content, err := json.MarshalIndent(descriptor, "", "  ")
+	if err != nil {
+		return err
+	}
+	return r.objects.PutObject(ctx, DescriptorName, append(content, '\n'))
+}
