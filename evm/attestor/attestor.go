@@ -17,7 +17,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const stepTimeout = 2 * time.Minute
+const (
+	stepTimeout = 2 * time.Minute
+	// scanTimeout leaves the rest of a step to the payouts. The adapter continues the scan in the next step.
+	scanTimeout = 30 * time.Second
+)
 
 // ErrOtherVault means that the adapter's vault does not back the ledger.
 var ErrOtherVault = errors.New("the ledger has another vault than this attestor")
@@ -77,7 +81,9 @@ func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing) error 
 			limit = min(limit, report.LastSequence-backing.LastEvent.GetSequence())
 		}
 	}
-	events, err := a.Adapter.ReadEvents(ctx, backing.LastEvent, int(limit))
+	scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	events, err := a.Adapter.ReadEvents(scanCtx, backing.LastEvent, int(limit))
 	if err != nil || len(events) == 0 {
 		return err
 	}

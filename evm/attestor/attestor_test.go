@@ -162,3 +162,35 @@ func TestAuditFindsADepositThatTwoAttestorsHaveInvented(t *testing.T) {
 		t.Errorf("violations=%q, expected the incarnation that has not started, and the difference from the chain", violations)
 	}
 }
+
+func TestAuditChecksEventsThatTheLedgerHasNotApplied(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, "replica_count=1", "finder_count=0"), t.Context()
+	first, second := f.newAttestor(0), f.newAttestor(1)
+	f.chain.SendDeposit("alice", 100)
+	f.mineUntil(func() error {
+		return errors.Join(runStep(t, first), runStep(t, second), f.checkBalance("alice", 100), f.checkDrained())
+	})
+	ordered, other := f.chain.NewAddress(), f.chain.NewAddress()
+	require.NoError(t, f.requestWithdrawal("alice", "pending", ordered, 60))
+	stated, err := f.Operator.GetBacking(ctx, &pb.GetBackingRequest{Ledger: 1})
+	require.NoError(t, err)
+	auditAfter := func(method string, arguments ...any) []string {
+		for _, key := range f.chain.Attestors[:2] {
+			_, err := f.chain.Vault.SendTransaction(f.chain.Node.NewTransactor(ctx, key), method, arguments...)
+			require.NoError(t, err)
+			f.chain.FinalizeBlocks()
+		}
+		return f.listViolations()
+	}
+	if violations := auditAfter("signPayouts", stated.IncarnationId, []common.Address{common.HexToAddress(ordered)}, []uint64{30}); len(violations) > 0 {
+		t.Errorf("violations=%q after an ordered payment, expected none", violations)
+	}
+	violations := auditAfter("signPayouts", stated.IncarnationId, []common.Address{common.HexToAddress(other)}, []uint64{30})
+	if !strings.Contains(fmt.Sprint(violations), other+" has received 30") {
+		t.Errorf("violations=%q, expected the payment to address=%s", violations, other)
+	}
+	if violations := auditAfter("startIncarnation", uint64(2)); !strings.Contains(fmt.Sprint(violations), "another ledger or cluster uses the vault") {
+		t.Errorf("violations=%q, expected the other incarnation", violations)
+	}
+}

@@ -26,6 +26,7 @@ type Adapter interface {
 	ReadState(ctx context.Context) (State, error)
 	// ReadEvents returns up to limit finalized events, from the one that follows after, which is nil before the first.
 	// It returns fewer only if there are no more. Every adapter of the vault returns the same bytes.
+	// After a timeout, the next call continues the work.
 	ReadEvents(ctx context.Context, after *pb.ChainEvent, limit int) ([]*pb.ChainEvent, error)
 	// StartIncarnation takes a step towards the attestor's vote for a ledger's ID. The second vote is an event, after which the
 	// vault pays nothing that was signed for another ID. An ID starts only once.

@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity 0.8.37;
 
-/// The part of ERC-20 that the vault calls. A token need not return a value from its transfers.
+/// The part of ERC-20 that the vault calls. Some tokens return nothing from a successful transfer, and some false, so
+/// only the vault's balance decides whether tokens have moved.
 interface IToken {
     function transfer(address to, uint256 value) external returns (bool);
     function transferFrom(address from, address to, uint256 value) external returns (bool);
@@ -17,6 +18,9 @@ contract Vault {
     /// A transfer gets this much gas, so that an estimate of the gas cannot make it fail.
     uint256 private constant TRANSFER_GAS = 200_000;
     uint256 private constant GAS_MARGIN = 30_000;
+
+    /// A vault of release 0.5.0 lacks this. It takes a transfer that returns false for one that has moved nothing.
+    bool public constant CHECKS_BALANCE = true;
 
     IToken public immutable TOKEN;
     uint256 public immutable SCALE;
@@ -81,9 +85,9 @@ contract Vault {
         require(amount >= MIN_DEPOSIT && amount <= MAX_TOTAL - depositedTotal, InvalidArgument());
         require(participant.length <= MAX_NAME_BYTES, InvalidArgument());
         uint256 expectedBalance = TOKEN.balanceOf(address(this)) + amount * SCALE;
-        bool isMoved = callToken(abi.encodeCall(IToken.transferFrom, (msg.sender, address(this), amount * SCALE)));
+        callToken(abi.encodeCall(IToken.transferFrom, (msg.sender, address(this), amount * SCALE)));
         // A token that takes a fee would leave the ledger without full backing.
-        require(isMoved && TOKEN.balanceOf(address(this)) == expectedBalance, TransferFailed());
+        require(TOKEN.balanceOf(address(this)) == expectedBalance, TransferFailed());
         depositedTotal += amount;
         emit Deposited(++lastSequence, msg.sender, amount, participant);
     }
@@ -161,7 +165,12 @@ contract Vault {
         (uint64 lower, uint64 higher) = first < second ? (first, second) : (second, first);
         uint64 median = third < lower ? lower : (third > higher ? higher : third);
         uint64 paidTotal = paidTotals[recipient];
-        if (median <= paidTotal || !callToken(abi.encodeCall(IToken.transfer, (recipient, (median - paidTotal) * SCALE)))) {
+        if (median <= paidTotal) {
+            return false;
+        }
+        uint256 previousBalance = TOKEN.balanceOf(address(this));
+        callToken(abi.encodeCall(IToken.transfer, (recipient, (median - paidTotal) * SCALE)));
+        if (TOKEN.balanceOf(address(this)) >= previousBalance) {
             return false;
         }
         // The modifier exclusive keeps the token from calling back.
@@ -171,10 +180,10 @@ contract Vault {
         return true;
     }
 
-    function callToken(bytes memory data) private returns (bool) {
+    /// A revert of the token is no revert of the vault.
+    function callToken(bytes memory data) private returns (bool hasReturned) {
         require(gasleft() >= TRANSFER_GAS + GAS_MARGIN, InsufficientGas());
         // solhint-disable-next-line avoid-low-level-calls
-        (bool hasReturned, bytes memory result) = address(TOKEN).call{gas: TRANSFER_GAS}(data);
-        return hasReturned && (result.length == 0 || abi.decode(result, (bool)));
+        (hasReturned,) = address(TOKEN).call{gas: TRANSFER_GAS}(data);
     }
 }

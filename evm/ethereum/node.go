@@ -9,8 +9,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/cervane/cervane/evm/contracts"
 )
@@ -33,6 +35,28 @@ func Dial(ctx context.Context, address string) (*Node, error) {
 		return nil, fmt.Errorf("read the chain's ID: %w", err)
 	}
 	return &Node{client, chainID}, nil
+}
+
+// blockHeader has the node's own hash, which holds for any format of header.
+type blockHeader struct {
+	Number hexutil.Uint64
+	Hash   common.Hash
+	// L1BlockNumber is nil except on an Arbitrum chain, where it is a contract's block.number.
+	L1BlockNumber *hexutil.Uint64
+}
+
+func (h *blockHeader) newCallOptions(ctx context.Context) *bind.CallOpts {
+	return &bind.CallOpts{Context: ctx, BlockNumber: new(big.Int).SetUint64(uint64(h.Number))}
+}
+
+func (n *Node) readHeader(ctx context.Context, number rpc.BlockNumber) (header *blockHeader, _ error) {
+	if err := n.Client.Client().CallContext(ctx, &header, "eth_getBlockByNumber", number, false); err != nil {
+		return nil, fmt.Errorf("read block=%s: %w", number, err)
+	}
+	if header == nil {
+		return nil, fmt.Errorf("the node lacks block=%s", number)
+	}
+	return header, nil
 }
 
 // Contract is a deployed contract.

@@ -1,18 +1,23 @@
 package ethereum
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
+	goethereum "github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/cervane/cervane/evm/contracts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -35,9 +40,13 @@ type Signer struct {
 	// ResendInterval is how long a transaction may stay unmined before it is replaced, with higher fees.
 	ResendInterval time.Duration
 
-	// These describe the last attempt to send a transaction. feeCap is nil before the first.
+	// last is the attempt that a replacement must outbid, or nil before the first.
+	last   *attempt
+	sentAt time.Time
+}
+
+type attempt struct {
 	nonce       uint64
-	sentAt      time.Time
 	feeCap, tip *big.Int
 }
 
@@ -50,21 +59,67 @@ type call struct {
 
 // StartIncarnation implements chain.Adapter.
 func (v *Vault) StartIncarnation(ctx context.Context, incarnationID uint64) error {
-	return v.sendFirstChange(ctx, func(*big.Int) []call { return []call{{"startIncarnation", []any{incarnationID}, baseGas}} })
+	next, err := v.Signer.prepareAttempt(ctx, v.node)
+	if next != nil {
+		_, err = v.sendIfChanging(ctx, next, call{"startIncarnation", []any{incarnationID}, baseGas})
+	}
+	return err
 }
 
-// SubmitPayouts implements chain.Adapter.
+// SubmitPayouts implements chain.Adapter. It sends the first batch of v.queue that would change the vault.
 func (v *Vault) SubmitPayouts(ctx context.Context, incarnationID uint64, payouts []*pb.Payout) error {
-	return v.sendFirstChange(ctx, func(feeCap *big.Int) (calls []call) {
-		for batch := range slices.Chunk(payouts, getPayoutsPerTransaction(feeCap)) {
-			recipients, totals := make([]common.Address, len(batch)), make([]uint64, len(batch))
-			for index, payout := range batch {
-				recipients[index], totals[index] = common.HexToAddress(payout.Address), uint64(payout.OrderedTotal)
-			}
-			calls = append(calls, call{"signPayouts", []any{incarnationID, recipients, totals}, baseGas + gasPerPayout*len(batch)})
+	next, err := v.Signer.prepareAttempt(ctx, v.node)
+	if next == nil {
+		return err
+	}
+	var refusal error
+	for batch := range slices.Chunk(v.queue.sortPayouts(payouts), getPayoutsPerTransaction(next.feeCap)) {
+		v.queue.moveToEnd(batch)
+		batch, batchRefusal := v.selectRecordablePayouts(ctx, batch)
+		refusal = cmp.Or(refusal, batchRefusal)
+		recipients, totals := make([]common.Address, len(batch)), make([]uint64, len(batch))
+		for index, payout := range batch {
+			recipients[index], totals[index] = common.HexToAddress(payout.Address), uint64(payout.OrderedTotal)
 		}
-		return calls
-	})
+		isSent, err := v.sendIfChanging(ctx, next, call{"signPayouts", []any{incarnationID, recipients, totals}, baseGas + gasPerPayout*len(batch)})
+		if isSent || err != nil {
+			return errors.Join(refusal, err)
+		}
+	}
+	return refusal
+}
+
+// selectRecordablePayouts protects a vault of release 0.5.0, which does not record a transfer that returns false, and so
+// repeats it at each signature. For such a vault it returns only the payouts whose simulated transfer succeeds.
+func (v *Vault) selectRecordablePayouts(ctx context.Context, payouts []*pb.Payout) (recordable []*pb.Payout, refusal error) {
+	if !v.checksBalance {
+		// An error of the node is taken for the safe answer, until the next call.
+		v.checksBalance, _ = CallMethod[bool](v.Contract, &bind.CallOpts{Context: ctx}, "CHECKS_BALANCE")
+	}
+	if v.checksBalance {
+		return payouts, nil
+	}
+	for _, payout := range payouts {
+		// Packing fails only for arguments of other types.
+		input, _ := contracts.TestToken.ABI.Pack("transfer", common.HexToAddress(payout.Address), v.Scale)
+		result, err := v.node.CallContract(ctx, goethereum.CallMsg{From: v.Address, To: &v.Token.Address, Data: input}, nil)
+		switch {
+		case err != nil && hasErrorText(err, "revert"):
+			// The token blocks the address.
+		case err != nil:
+			refusal = fmt.Errorf("simulate a transfer to address=%s: %w", payout.Address, err)
+		case len(result) > 0 && new(big.Int).SetBytes(result).Sign() == 0:
+			refusal = fmt.Errorf("the payout to address=%s is not signed: the token's transfer returns false, "+
+				"so a vault of release 0.5.0 would pay it repeatedly", payout.Address)
+		default:
+			recordable = append(recordable, payout)
+		}
+	}
+	return recordable, refusal
+}
+
+func hasErrorText(err error, text string) bool {
+	return strings.Contains(strings.ToLower(err.Error()), text)
 }
 
 // getPayoutsPerTransaction returns the number of payouts that maxTransactionFee covers at feeCap, but at least 1.
@@ -76,37 +131,46 @@ func getPayoutsPerTransaction(feeCap *big.Int) int {
 	return int(min(max((gasLimit-baseGas)/gasPerPayout, 1), maxPayoutsPerTransaction))
 }
 
-// sendFirstChange sends the first result of buildCalls that would change the vault, unless a recent transaction is still unmined.
-func (v *Vault) sendFirstChange(ctx context.Context, buildCalls func(feeCap *big.Int) []call) error {
-	signer, sender := v.Signer, crypto.PubkeyToAddress(v.Signer.Key.PublicKey)
-	nonce, err := v.node.NonceAt(ctx, sender, nil)
+// prepareAttempt returns the nonce and the fees of the next transaction, or nil while a recent one is still unmined.
+func (s *Signer) prepareAttempt(ctx context.Context, node *Node) (*attempt, error) {
+	nonce, err := node.NonceAt(ctx, crypto.PubkeyToAddress(s.Key.PublicKey), nil)
 	if err != nil {
-		return fmt.Errorf("read the nonce: %w", err)
+		return nil, fmt.Errorf("read the nonce: %w", err)
 	}
-	isReplacement := signer.feeCap != nil && nonce == signer.nonce
-	if isReplacement && time.Since(signer.sentAt) < signer.ResendInterval {
-		return nil
+	isReplacement := s.last != nil && nonce == s.last.nonce
+	if isReplacement && time.Since(s.sentAt) < s.ResendInterval {
+		return nil, nil
 	}
-	feeCap, tip, err := signer.selectFees(ctx, v.node, isReplacement)
+	feeCap, tip, err := s.selectFees(ctx, node, isReplacement)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, call := range buildCalls(feeCap) {
-		changeCount, err := CallMethod[*big.Int](v.Contract, &bind.CallOpts{Context: ctx, From: sender}, call.method, call.arguments...)
-		if err != nil {
-			return err
-		}
-		if changeCount.Sign() == 0 {
-			continue
-		}
-		signer.nonce, signer.sentAt, signer.feeCap, signer.tip = nonce, time.Now(), feeCap, tip
-		options := v.node.NewTransactor(ctx, signer.Key)
-		options.Nonce, options.GasLimit = new(big.Int).SetUint64(nonce), uint64(call.gasLimit)
-		options.GasFeeCap, options.GasTipCap = feeCap, tip
-		_, err = v.SendTransaction(options, call.method, call.arguments...)
-		return err
+	return &attempt{nonce, feeCap, tip}, nil
+}
+
+// sendIfChanging sends call unless it would change nothing in the vault.
+func (v *Vault) sendIfChanging(ctx context.Context, next *attempt, call call) (isSent bool, _ error) {
+	options := v.node.NewTransactor(ctx, v.Signer.Key)
+	changeCount, err := CallMethod[*big.Int](v.Contract, &bind.CallOpts{Context: ctx, From: options.From}, call.method, call.arguments...)
+	if err != nil || changeCount.Sign() == 0 {
+		return false, err
 	}
-	return nil
+	options.Nonce, options.GasLimit = new(big.Int).SetUint64(next.nonce), uint64(call.gasLimit)
+	options.GasFeeCap, options.GasTipCap = next.feeCap, next.tip
+	if _, err = v.SendTransaction(options, call.method, call.arguments...); err == nil || v.needsHigherFees(options, err) {
+		v.Signer.last, v.Signer.sentAt = next, time.Now()
+	}
+	return err == nil, err
+}
+
+// needsHigherFees reports whether the next attempt must outbid one that has failed with sendError. Nodes word the refusal of a
+// replacement in many ways, so a waiting transaction with the same nonce counts as one.
+func (v *Vault) needsHigherFees(options *bind.TransactOpts, sendError error) bool {
+	if hasErrorText(sendError, "underpriced") {
+		return true
+	}
+	pendingNonce, err := v.node.PendingNonceAt(options.Context, options.From)
+	return err == nil && pendingNonce > options.Nonce.Uint64() && !hasErrorText(sendError, "funds")
 }
 
 // selectFees outbids the last attempt if isReplacement. After a restart, that attempt is unknown, and the node's refusals
@@ -125,7 +189,7 @@ func (s *Signer) selectFees(ctx context.Context, node *Node, isReplacement bool)
 	}
 	feeCap = new(big.Int).Add(new(big.Int).Lsh(header.BaseFee, 1), tip)
 	if isReplacement {
-		feeCap, tip = raiseFee(s.feeCap, feeCap), raiseFee(s.tip, tip)
+		feeCap, tip = raiseFee(s.last.feeCap, feeCap), raiseFee(s.last.tip, tip)
 	}
 	feeCap = slices.MinFunc([]*big.Int{feeCap, s.MaxFeePerGas}, (*big.Int).Cmp)
 	return feeCap, slices.MinFunc([]*big.Int{tip, feeCap}, (*big.Int).Cmp), nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/cervane/cervane/evm/chain"
@@ -27,8 +29,12 @@ type Vault struct {
 	// Signer is nil unless the adapter submits payouts.
 	Signer *Signer
 
-	firstBlock uint64
-	scan       scanState
+	// deploymentBlock is the contract's FIRST_BLOCK; see findFirstBlock.
+	deploymentBlock uint64
+	// checksBalance is true once the contract has answered CHECKS_BALANCE.
+	checksBalance bool
+	scan          scanState
+	queue         payoutQueue
 }
 
 // OpenVault reads the constants of the vault at address.
@@ -41,8 +47,8 @@ func OpenVault(ctx context.Context, node *Node, address common.Address) (*Vault,
 		return nil, err
 	}
 	return &Vault{
-		Contract: contract, Token: node.BindContract(contracts.TestToken, token), Scale: scale, firstBlock: firstBlock.Uint64(),
-		scan: scanState{blockCount: maxScanBlocks},
+		Contract: contract, Token: node.BindContract(contracts.TestToken, token), Scale: scale,
+		deploymentBlock: firstBlock.Uint64(), scan: scanState{blockCount: maxScanBlocks},
 	}, nil
 }
 
@@ -76,10 +82,24 @@ func ReadScale(ctx context.Context, token *Contract, decimalPlaces uint32) (*big
 
 // DepositTokens approves and deposits amount, in minor units, for participant.
 func (v *Vault) DepositTokens(ctx context.Context, key *ecdsa.PrivateKey, participant string, amount int64) error {
-	if err := v.Token.ExecuteTransaction(ctx, key, "approve", v.Address, v.ConvertToUnits(amount)); err != nil {
+	if err := v.ensureAllowance(ctx, key, v.ConvertToUnits(amount)); err != nil {
 		return err
 	}
 	return v.ExecuteTransaction(ctx, key, "deposit", []byte(participant), uint64(amount))
+}
+
+// ensureAllowance lets the vault take units from the owner of key. USDT changes an allowance only from or to 0.
+func (v *Vault) ensureAllowance(ctx context.Context, key *ecdsa.PrivateKey, units *big.Int) error {
+	allowance, err := CallMethod[*big.Int](v.Token, &bind.CallOpts{Context: ctx}, "allowance", crypto.PubkeyToAddress(key.PublicKey), v.Address)
+	if err != nil || allowance.Cmp(units) >= 0 {
+		return err
+	}
+	if allowance.Sign() != 0 {
+		if err := v.Token.ExecuteTransaction(ctx, key, "approve", v.Address, common.Big0); err != nil {
+			return err
+		}
+	}
+	return v.Token.ExecuteTransaction(ctx, key, "approve", v.Address, units)
 }
 
 // ConvertToUnits returns amount, which is in minor units, in the token's units.
@@ -116,25 +136,25 @@ func ParseVaultID(id string) common.Address {
 	return common.HexToAddress(id[strings.LastIndex(id, ":")+1:])
 }
 
-// readFinalized returns the options of a call at the latest finalized block, and the vault's last event there.
-func (v *Vault) readFinalized(ctx context.Context) (options *bind.CallOpts, lastSequence uint64, _ error) {
-	header, err := v.node.HeaderByNumber(ctx, big.NewInt(int64(rpc.FinalizedBlockNumber)))
-	if err != nil {
-		return nil, 0, fmt.Errorf("read the finalized block: %w", err)
+// readFinalized returns the latest finalized block, and the sequence of the vault's last event there.
+func (v *Vault) readFinalized(ctx context.Context) (finalized *blockHeader, lastSequence uint64, err error) {
+	if finalized, err = v.node.readHeader(ctx, rpc.FinalizedBlockNumber); err != nil {
+		return nil, 0, err
 	}
-	options = &bind.CallOpts{Context: ctx, BlockNumber: header.Number}
-	if header.Number.Uint64() >= v.firstBlock {
-		lastSequence, err = CallMethod[uint64](v.Contract, options, "lastSequence")
+	lastSequence, err = CallMethod[uint64](v.Contract, finalized.newCallOptions(ctx), "lastSequence")
+	if errors.Is(err, bind.ErrNoCode) {
+		// The deployment is not final.
+		return finalized, 0, nil
 	}
-	return options, lastSequence, err
+	return finalized, lastSequence, err
 }
 
 // ReadState implements chain.Adapter.
 func (v *Vault) ReadState(ctx context.Context) (chain.State, error) {
-	options, lastSequence, err := v.readFinalized(ctx)
+	finalized, lastSequence, err := v.readFinalized(ctx)
 	if err != nil || lastSequence == 0 {
 		return chain.State{}, err
 	}
-	holdings, err := v.ReadBalance(options, v.Address)
+	holdings, err := v.ReadBalance(finalized.newCallOptions(ctx), v.Address)
 	return chain.State{LastSequence: lastSequence, Holdings: holdings}, err
 }

@@ -47,6 +47,8 @@ func RunConformance(t *testing.T, start func(*testing.T) Harness) {
 		"only finalized events are read":     (*suite).checkFinality,
 		"pages have no gap":                  (*suite).checkPages,
 		"a replaced final block is an error": (*suite).checkFinalityViolation,
+		"so is one after the last event":     (*suite).checkFinalityViolationWithoutEvent,
+		"steady payouts starve no address":   (*suite).checkPayoutFairness,
 		"two attestors pay once":             (*suite).checkPayouts,
 		"a payout survives the chain":        (*suite).checkPayoutUnderFaults,
 		"a blocked recipient delays nobody":  (*suite).checkBlockedRecipient,
@@ -157,6 +159,33 @@ func (s *suite) checkFinalityViolation() {
 	s.FinalizeBlocks()
 	if _, err := s.adapters[0].ReadEvents(s.t.Context(), event, 1); !errors.Is(err, chain.ErrFinalityViolated) {
 		s.t.Errorf("error=%v, expected %v", err, chain.ErrFinalityViolated)
+	}
+}
+
+func (s *suite) checkFinalityViolationWithoutEvent() {
+	s.FinalizeBlocks()
+	s.FinalizeBlocks()
+	s.requireEvents(nil, 1)
+	s.ReplaceBlocks(8)
+	if _, err := s.adapters[0].ReadEvents(s.t.Context(), nil, 1); !errors.Is(err, chain.ErrFinalityViolated) {
+		s.t.Errorf("error=%v, expected %v", err, chain.ErrFinalityViolated)
+	}
+}
+
+// checkPayoutFairness lists every address at each step, as a ledger does until the payments are final.
+func (s *suite) checkPayoutFairness() {
+	payouts := make([]*pb.Payout, 120)
+	for index := range payouts {
+		payouts[index] = &pb.Payout{Address: s.NewAddress(), OrderedTotal: 1}
+	}
+	s.SendDeposit("alice", 1000)
+	s.MineBlock()
+	for range 4 {
+		payouts[0].OrderedTotal++
+		s.submitPayouts([]int{0, 1}, payouts...)
+	}
+	for _, payout := range payouts {
+		s.requireBalance(payout.Address, payout.OrderedTotal)
 	}
 }
 

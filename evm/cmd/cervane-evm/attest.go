@@ -50,7 +50,7 @@ func newAttestCommand() *cobra.Command {
 			}
 			err = service.Run(s.ctx, stepInterval, func(err error) {
 				if err != nil {
-					logger.Warn("the step failed, and is repeated", "error", err)
+					logger.Warn("the step failed, and is repeated", "error", formatError(err))
 				} else {
 					successTime.SetToCurrentTime()
 				}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -29,12 +30,18 @@ The commands reach the cluster through $CERVANE_ADDRESS, $CERVANE_CA_FILE and $C
 	return root
 }
 
+// urlPattern captures the scheme and the host of a URL. A provider's key can be in any other part.
+var urlPattern = regexp.MustCompile(`(\w+://)(?:[^/\s"]*@)?([^/?#\s"]*)[^\s"]*`)
+
+// formatError returns the text of err, with each URL reduced to its scheme and host.
+func formatError(err error) string { return urlPattern.ReplaceAllString(err.Error(), "$1$2") }
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "cervane-evm:", err)
+		fmt.Fprintln(os.Stderr, "cervane-evm:", formatError(err))
 		os.Exit(1)
 	}
 }

@@ -37,6 +37,8 @@ type Harness struct {
 	ProxyAddress string
 	// IsDown makes the proxy refuse every call.
 	IsDown atomic.Bool
+	// OnLogQuery, if not nil, receives the first block of each query of logs. Set it before the first.
+	OnLogQuery func(fromBlock uint64)
 
 	t *testing.T
 	// stalledBlock is 0 unless finality is stalled.
@@ -84,7 +86,11 @@ func (h *Harness) filterRequest(writer http.ResponseWriter, request *http.Reques
 	}
 	// The parameters of other methods have other types.
 	_ = json.Unmarshal(body, &query)
-	switch isLogQuery := query.Method == "eth_getLogs"; {
+	isLogQuery := query.Method == "eth_getLogs"
+	if isLogQuery && h.OnLogQuery != nil {
+		h.OnLogQuery(uint64(query.Params[0].FromBlock))
+	}
+	switch {
 	case h.IsDown.Load():
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	case query.Method == "eth_sendRawTransaction" && exceedsFeeCap(body):
