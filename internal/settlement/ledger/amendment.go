@@ -32,11 +32,11 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	if err := swap.ValidateAmendment(command.Amount, command.ValueDate); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
+	if result := l.amendRemainder(command); result != nil {
+		return result
+	}
 	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
-		if repeated := l.repeatLostChange(command.Debtor, command.Id, command.Amount, command.Operator); repeated != nil {
-			return repeated
-		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	amount := cmp.Or(command.Amount, target.GetAmount())
@@ -71,7 +71,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	found, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
 	if target == nil {
 		if repeated := l.repeatCancellation(command.Debtor, command.Id); repeated != nil {
 			return repeated

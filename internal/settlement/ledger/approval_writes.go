@@ -194,6 +194,7 @@ func (l *Ledger) describeSettingsChange(command *pb.UpdateSettingsCommand) (appr
 // describeDebtChange has the amount that is unsettled, which is 0 unless the obligation is open.
 func (l *Ledger) describeDebtChange(kind pb.ActionKind, debtor, id string) *pb.Approval {
 	approval := &pb.Approval{Kind: kind, Participant: debtor, WriteId: id}
+	id, _ = l.resolveRemainder(debtor, id)
 	if debt, state := l.findObligation(debtor, id); state == pb.ObligationState_OBLIGATION_STATE_OPEN {
 		approval.Counterparty, approval.Amount = debt.Creditor, debt.Amount-debt.Settled
 	}

@@ -19,13 +19,7 @@ import (
 // until those legs are completed, because a new payment could take their funds or pay their debts a second time.
 // See journal/decisions/completion-of-lost-legs.md.
 
-const (
-	causeCompletion = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
-	// remainderSuffix follows the ID of a restored debt in that of its unpaid part.
-	remainderSuffix = ".rest"
-	// idRestoredDebt is a kind of used ID. Its value is stored.
-	idRestoredDebt = 'L'
-)
+const causeCompletion = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
 
 // checkCompleted returns a rejection while the ledger awaits its lost legs. That is retryable. A deposit takes no leg's funds.
 func (l *Ledger) checkCompleted(payer string) *pb.LedgerResult {
@@ -107,32 +101,6 @@ func (l *Ledger) restoreDebt(post *pb.PostCommand) *pb.LedgerResult {
 	}
 	l.history.PutID(getRestoredDebtKey(&write.Post), machine.IDRecord{Digest: uint64(post.Amount)})
 	return accepted
-}
-
-// getRestoredDebtKey is the key of the record whose Digest is the amount with which restoreDebt has opened a debt.
-func getRestoredDebtKey(post *wire.Post) machine.IDKey {
-	return machine.NewIDKey(idRestoredDebt, post.Debtor, post.ID+"\x00"+post.Creditor)
-}
-
-// postRemainder returns repeated, the result of a post whose ID is used, unless that is a conflict with a restored debt.
-// Such a debt has only the part that lost legs have paid, and may have closed, so the rest becomes a debt of its own.
-func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatewayRejection *pb.Error) *pb.LedgerResult {
-	if repeated.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT || l.version < machine.VersionLegCompletion {
-		return repeated
-	}
-	record, isRestored := l.history.GetID(getRestoredDebtKey(post))
-	if !isRestored {
-		return repeated
-	}
-	if post.Amount <= int64(record.Digest) {
-		_, state := l.findObligation(post.Debtor, post.ID)
-		return &pb.LedgerResult{Duplicate: true, ObligationState: state}
-	}
-	remainder := post.BuildMessage()
-	remainder.Id, remainder.Amount = appendIDSuffix(post.ID, remainderSuffix), post.Amount-int64(record.Digest)
-	write := preparePostCommand(remainder)
-	l.invalidateProbes(hashPostKey(&write.Key))
-	return l.postObligation(write, gatewayRejection)
 }
 
 func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {

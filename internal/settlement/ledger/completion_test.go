@@ -349,3 +349,29 @@ func TestOperatorRepeatsTheVoidThatFundsAWaitingLeg(t *testing.T) {
 	f.asOperator("olga").decideWithdrawal("other", pb.WithdrawalVoided, codePaymentsSuspended)
 	f.expectCompletion(buildLostLegs(buildLastLeg("s", "x", 30)), unrefused, false)
 }
+
+func TestRepeatedWritesApplyToTheRemainderOfARestoredDebt(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildRestoreDebt("alice", "invoice", "bob", 40))
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 100})
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "hold", Party: "bob", Debtor: "alice", Id: "invoice", Held: true})
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "invoice", 40)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.restartLedger()
+	f.requireAccepted(&pb.AmendCommand{RequestId: "raise", Debtor: "alice", Id: "invoice", Amount: 110})
+	f.requireAccepted(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 5})
+	f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirmation", Creditor: "bob", Debtor: "alice", Id: "invoice", Amount: 110, MinAmount: 45})
+	if debt := f.getObligation("alice", "invoice.rest"); debt.Amount != 70 || debt.Settled != 5 || !debt.HeldByCreditor || debt.Confirmation.GetMinAmount() != 5 {
+		t.Errorf("remainder={%v}, expected amount=70, settled=5, the creditor's hold and min_amount=5", debt)
+	}
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "release", Party: "bob", Debtor: "alice", Id: "invoice"})
+	olga, cancellation := f.asOperator("olga"), &pb.CancelObligationCommand{RequestId: "cancellation", Debtor: "alice", Id: "invoice"}
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	olga.expectWrite(&pb.CancelObligationCommand{RequestId: "operator", Debtor: "alice", Id: "invoice", Operator: "olga"}, codeApprovalPending)
+	f.requireAccepted(cancellation)
+	if debt := f.getObligation("alice", "invoice.rest"); debt.State != pb.ObligationState_OBLIGATION_STATE_CANCELLED {
+		t.Errorf("remainder={%v}, expected a cancelled one", debt)
+	}
+}

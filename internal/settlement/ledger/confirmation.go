@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,6 +20,10 @@ func (l *Ledger) confirmObligation(command *pb.ConfirmObligationCommand) *pb.Led
 	// Another participant's obligation is reported as missing, so that a participant learns nothing about it.
 	if !l.isCreditor(command.Creditor, command.Debtor, command.Id) {
 		return l.rejectMissing(command.Debtor, command.Id)
+	}
+	if id, paidAmount := l.resolveRemainder(command.Debtor, command.Id); id != command.Id {
+		command = proto.CloneOf(command)
+		command.Id, command.Amount, command.MinAmount = id, command.Amount-paidAmount, max(command.MinAmount-paidAmount, 0)
 	}
 	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {

@@ -21,9 +21,9 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 			return l.rejectMissing(command.Debtor, command.Id)
 		}
 	}
-	found, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
 	if target == nil {
-		if repeated := l.repeatLostChange(command.Debtor, command.Id, 0, command.Operator); repeated != nil && !command.Held {
+		if repeated := l.reportCompletedDebt(command.Debtor, command.Id); repeated != nil && !command.Held {
 			return repeated
 		}
 		return l.rejectChange(command.Debtor, command.Id)

@@ -16,7 +16,7 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	found, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
 	if target == nil && l.admitsFundingPayments() {
 		// The debt's post may be lost too.
 		return l.rejectUncompleted()
