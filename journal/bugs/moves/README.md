@@ -1,4 +1,4 @@
-# moves
+# bugs/moves
 
 - [An advised deposit only filled the cash reserve](advice-ignores-reserve.md)
 - [A close moved away the cash of due debts on an account without a mandate](close-takes-cash-without-mandate.md)
