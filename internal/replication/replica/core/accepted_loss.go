@@ -16,14 +16,19 @@ import (
 const maxAcceptedLossCount = 256
 
 // isLossEpochStart reports whether start is the first TermStart of a loss epoch. earlier holds those that precede it.
-func isLossEpochStart(earlier []TermStart, start TermStart) bool {
-	// A log from before machine.VersionTermIDs has terms without a TermStart.
-	isPreviousTermKnown := len(earlier) > 0 || start.PreviousTimeMS == 0
-	return isPreviousTermKnown && hasLaterLossEpoch(start.Term, getLastTermStart(earlier).Term)
+func isLossEpochStart(earlier []TermStart, start TermStart, version uint8) bool {
+	if len(earlier) > 0 || start.PreviousTimeMS == 0 {
+		return hasLaterLossEpoch(start.Term, getLastTermStart(earlier).Term)
+	}
+	// A log from before machine.VersionTermIDs has terms without a TermStart, but an epoch is the time of its acceptance.
+	// No release before version 8 has logged such a start in a later version than that one.
+	return version >= machine.VersionAcceptedLosses && getLossEpoch(start.Term) >= minLossEpoch &&
+		getLossAcceptedBeforeMS(start.Term) > start.PreviousTimeMS+time.Second.Milliseconds()
 }
 
-func (p *Position) recordAcceptedLoss(earlier []TermStart, start TermStart) {
-	if isLossEpochStart(earlier, start) {
+// recordAcceptedLoss takes the version of the entry of start.
+func (p *Position) recordAcceptedLoss(earlier []TermStart, start TermStart, version uint8) {
+	if isLossEpochStart(earlier, start, version) {
 		p.AcceptedLosses = slices.Concat(p.AcceptedLosses[max(len(p.AcceptedLosses)+1-maxAcceptedLossCount, 0):], []TermStart{start})
 	}
 }
@@ -75,7 +80,7 @@ func (p *Position) readAcceptedLosses(reader io.Reader) (err error) {
 	}
 	p.TimedCursor = p.GetCursor()
 	for index, start := range p.TermStarts {
-		p.recordAcceptedLoss(p.TermStarts[:index], start)
+		p.recordAcceptedLoss(p.TermStarts[:index], start, p.Version)
 	}
 	return nil
 }

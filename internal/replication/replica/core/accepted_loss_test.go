@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -250,5 +251,31 @@ func TestEntriesTellTheTimeOfAnAcceptedLoss(t *testing.T) {
 	g.runFor(3 * time.Second)
 	if timeMS := readLossTimeMS(); timeMS < acceptedAtMS || timeMS > acceptedAtMS+10_000 {
 		t.Errorf("loss_accepted_before_ms=%d, expected at most 10 s after %d", timeMS, acceptedAtMS)
+	}
+}
+
+// The disks stand for the backup of an earlier release. An entry of that version would tell the state machine of no loss.
+func TestLossOfAGroupFromAnEarlierVersionIsRecorded(t *testing.T) {
+	for _, version := range []uint8{machine.VersionTermIDs - 1, machine.VersionTermIDs} {
+		for _, absentIDs := range [][]uint64{nil, {3}} {
+			t.Run(fmt.Sprintf("version=%d,absent=%v", version, absentIDs), func(t *testing.T) {
+				g := startGroup(t, Config{MaxVersion: version})
+				g.commitCommand()
+				g.runFor(2 * time.Second)
+				g.config.MaxVersion = machine.NewestVersion
+				g.observe = func(message Message) bool { return absentIDs == nil || message.From != 3 && message.To != 3 }
+				g.restartAfterLostCommit(1, 2, 3)
+				g.runFor(2 * time.Second)
+				for _, m := range g.members[:3-len(absentIDs)] {
+					if !m.core.AcceptDataLoss(g.getInstant(), absentIDs...) {
+						t.Fatalf("member %d reports no loss, expected one", m.getID())
+					}
+				}
+				g.runFor(2 * time.Second)
+				if applied := g.members[0].core.applied; len(applied.AcceptedLosses) != 1 || applied.CursorOffset == 0 {
+					t.Errorf("accepted_losses=%v and cursor_offset=%d, expected one loss and skipped cursors", applied.AcceptedLosses, applied.CursorOffset)
+				}
+			})
+		}
 	}
 }

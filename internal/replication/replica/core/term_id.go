@@ -65,7 +65,7 @@ func (a *Applier) recordTermStart(entry *raftpb.Entry) {
 	starts := a.position.TermStarts
 	if start, isStart := decodeTermStart(starts, entry); isStart {
 		start.PreviousTimeMS = a.position.TimeMS
-		a.position.recordAcceptedLoss(starts, start)
+		a.position.recordAcceptedLoss(starts, start, entry.GetData()[0])
 		a.position.TermStarts = slices.Concat(starts[max(len(starts)+1-maxTermStartCount, 0):], []TermStart{start})
 	}
 }

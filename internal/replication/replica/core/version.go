@@ -22,7 +22,8 @@ func (c *Core) GetLoggedVersion() uint8 {
 		version = min(version, machine.PreviousVersion)
 	}
 	for _, other := range c.peers {
-		if other.maxVersion != 0 || !isNewGroup {
+		// Without an absent peer's answer, the backup of an earlier release would stay in a version that ignores its loss.
+		if other.maxVersion != 0 || !isNewGroup && !c.loss.absent.hasMember(other.id) {
 			version = min(version, other.maxVersion)
 		}
 	}
