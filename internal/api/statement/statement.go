@@ -14,8 +14,8 @@ import (
 
 // Renderer appends the pieces of one format to a buffer.
 type Renderer interface {
-	// AppendHeader starts a file that has the statements from first until lastDate.
-	AppendHeader(buffer []byte, first *pb.AccountStatement, lastDate string) []byte
+	// AppendHeader starts a file that has the statements from first until lastDate, except those of excludedLedgers.
+	AppendHeader(buffer []byte, first *pb.AccountStatement, lastDate string, excludedLedgers []uint32) []byte
 	// AppendPart fails if the format cannot represent part.
 	AppendPart(buffer []byte, part *pb.AccountStatement) ([]byte, *pb.Error)
 	AppendFooter(buffer []byte) []byte
@@ -49,7 +49,7 @@ func WriteFile(
 		}
 		partCount++
 		if partCount == 1 {
-			buffer = renderer.AppendHeader(buffer, part, lastDate)
+			buffer = renderer.AppendHeader(buffer, part, lastDate, nil)
 		}
 		var rejection *pb.Error
 		buffer, rejection = renderer.AppendPart(buffer, part)

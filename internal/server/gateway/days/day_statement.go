@@ -28,6 +28,8 @@ type statementPosition struct{ dayIndex, blockIndex int }
 type statementPage struct {
 	participant, lastDate string
 	ledgers               wire.LedgerSet
+	// excludedLedgers are those of the last day that ledgers lacks.
+	excludedLedgers []uint32
 	// renderer is nil if the response has messages instead of text.
 	renderer  statement.Renderer
 	response  pb.GetDayStatementResponse
@@ -60,6 +62,8 @@ func (s *Service) GetDayStatement(
 	days := period.days
 	page.participant, page.lastDate = request.Participant, days[len(days)-1].Date
 	page.ledgers, page.response.OmittedLedgers = period.selected&^period.omitted, period.omitted.ListLedgers()
+	closed, unclosed := splitByPhase(days[len(days)-1])
+	page.excludedLedgers = ((closed | unclosed) &^ page.ledgers).ListLedgers()
 	position := statementPosition{dayIndex: start.SourceIndex, blockIndex: int(blockIndex)}
 	// A page has the entries of one day at most, so its time does not grow with the period.
 	for position.dayIndex < len(days) && page.byteCount == 0 {
@@ -138,7 +142,7 @@ func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
 			continue
 		}
 		if !p.hasHeader {
-			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.lastDate), true
+			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.lastDate, p.excludedLedgers), true
 		}
 		p.text, err = p.renderer.AppendPart(p.text, part)
 		if err != nil {

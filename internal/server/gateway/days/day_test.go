@@ -276,3 +276,21 @@ func TestChangeOfTimeZoneNeedsEveryLedger(t *testing.T) {
 		t.Errorf("due_at_ms=%d, expected %d", debt.DueAtMs, expected)
 	}
 }
+
+func TestCamtFilesOfDifferentLedgersHaveDifferentMessageIDs(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger.3.currency=JPY")...)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "a", 5), apitest.NewDeposit(3, "alice", "b", 5))
+	f.CloseDay(t, "2026-03-02", false)
+	messageIDs := map[string]bool{}
+	for _, currency := range []string{"", "USD", "JPY", ""} {
+		request := &pb.GetDayStatementRequest{Participant: "alice", Currency: currency, Format: pb.StatementFormat_STATEMENT_FORMAT_CAMT053}
+		response, err := f.Operator.GetDayStatement(t.Context(), request)
+		require.NoError(t, err)
+		header, _, _ := strings.Cut(response.Text, "</MsgId>")
+		messageIDs[header] = true
+	}
+	if len(messageIDs) != 3 {
+		t.Errorf("headers=%v, expected one for each of 3 selections", messageIDs)
+	}
+}
