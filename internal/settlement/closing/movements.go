@@ -262,8 +262,13 @@ func (c *dayCollector) addIfUnpaid(debt *debtUpdate) {
 	if debt.sequence <= c.postedCount && calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
 		c.unpaidCount++
 		c.unpaidAmount.Add(debt.unsettledAmount)
-		c.accounts.addUnpaid(debt, c.day.HasPaidDue)
+		c.accounts.addUnpaid(debt, c.hasPaidDue())
 	}
+}
+
+// hasPaidDue returns pb.ArchiveIndex.has_paid_due. After an accepted loss, a later day's leg can precede the cut-off.
+func (c *dayCollector) hasPaidDue() bool {
+	return c.day.HasPaidDue && c.nextAfterCursor == c.day.CutOffCursor
 }
 
 func (c *dayCollector) buildTotals() *pb.DayTotals {

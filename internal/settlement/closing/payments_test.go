@@ -595,3 +595,16 @@ func TestUnpaidDebtThatCloseCouldNotPayIsExcluded(t *testing.T) {
 		}
 	}
 }
+
+// After an accepted loss, a ledger can complete a leg of the next day before its own cut-off.
+func TestDayVerifiesAfterLaterCycleHasPaidItsDebt(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []func(number uint32){
+		func(number uint32) { f.lockLeg(number, "later", monday+1, 30) }, func(number uint32) { f.claimLeg(number, "later") },
+	} {
+		step(1)
+		step(2)
+	}
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -70rent 30 unpaid=30rent", "0 +70 70 unpaid=30")
+}

@@ -178,3 +178,13 @@ func TestNextValueDateStartsIfScheduledCloseDoesNotBegin(t *testing.T) {
 	f.runUntil(f.timeMS + 5*60_000)
 	f.requireOpenDebts(2, "debt=100")
 }
+
+func TestLedgerAwaitsNoCloseOfARemovedSchedule(t *testing.T) {
+	f := newFixture(t)
+	f.scheduleMidnightClose()
+	f.applyText(1, `day {set_schedule {request_id: "off"}}`)
+	f.runUntil(startTimeMS + swap.DayMS)
+	f.advanceCloses()
+	f.applyText(2, `post {debtor: "bob" id: "urgent" creditor: "carol" amount: 10 value_date: 20823 urgent: true}`)
+	f.requireOpenDebts(2, "debt=100")
+}

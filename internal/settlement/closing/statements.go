@@ -190,7 +190,7 @@ func (t *statementTask) storeStatements(ctx context.Context, collector *dayColle
 		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: t.ledger, LedgerCount: day.LedgerCount,
 		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
 		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(),
-		HasExactUnpaid: true, HasExactTotals: true, HasPaidDue: day.HasPaidDue,
+		HasExactUnpaid: true, HasExactTotals: true, HasPaidDue: collector.hasPaidDue(),
 	}
 	executeCommand := func(command *pb.DayCommand) (*pb.DayResult, error) {
 		result, err := t.environment.ExecuteOnLedger(ctx, t.ledger, pb.NewDayCommand(command))

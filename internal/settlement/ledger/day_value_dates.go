@@ -23,7 +23,7 @@ func (l *Ledger) updateAwaitedClose(previousTimeMS int64) {
 	if awaited == nil {
 		return
 	}
-	isAwaited := l.timeMS < awaited.UntilMs
+	isAwaited := l.timeMS < awaited.UntilMs && l.days.GetTimeZone().GetPayingSchedule() != nil
 	if last := l.days.GetLastDay(); last.GetDate() >= awaited.Date {
 		// A leg in doubt can last as long as an outage.
 		isAwaited = last.Date == awaited.Date && last.Phase == pb.DayBegun && last.Drain.GetAwaitedFirstTimeoutMs() == 0
