@@ -317,5 +317,14 @@ const (
 )
 
 // The vault and imports.
+const (
+	// VersionIDSpellings: a deposit with ignores_leading_zeros also repeats one that awaits its approval, or whose ID is a
+	// text formula.
+	VersionIDSpellings = 8
+	// VersionFirstIncarnationReturns: a ledger returns a deposit for an unknown name that precedes its vault's first incarnation.
+	VersionFirstIncarnationReturns = 8
+	// VersionWithdrawalAddresses: only the addresses of withdrawals count against a backed ledger's limit of addresses.
+	VersionWithdrawalAddresses = 8
+)
 
 // Outcomes and events.

@@ -282,8 +282,10 @@ func (x *PostObligationRequest) GetDeadlineMs() int64 {
 }
 
 type PostObligationsRequest struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Obligations   []*PostObligationRequest `protobuf:"bytes,1,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	state       protoimpl.MessageState   `protogen:"open.v1"`
+	Obligations []*PostObligationRequest `protobuf:"bytes,1,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	// Only for CheckObligations: also return resolved_ids.
+	ResolvesIds   bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *PostObligationsRequest) GetObligations() []*PostObligationRequest {
 		return x.Obligations
 	}
 	return nil
+}
+
+func (x *PostObligationsRequest) GetResolvesIds() bool {
+	if x != nil {
+		return x.ResolvesIds
+	}
+	return false
 }
 
 type AmendObligationRequest struct {
@@ -1334,8 +1343,11 @@ func (x *WriteBatchRequest) GetWrites() []*Write {
 }
 
 type WriteBatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// With resolves_ids, the ID under which to post each debt: the spelling that its debtor has used on that ledger, also in
+	// a pending approval. Spellings differ in a number's leading zeros, or in a spreadsheet's text formula, as in ="007".
+	ResolvedIds   []string `protobuf:"bytes,2,rep,name=resolved_ids,json=resolvedIds,proto3" json:"resolved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1385,13 @@ func (*WriteBatchResponse) Descriptor() ([]byte, []int) {
 func (x *WriteBatchResponse) GetResults() []*WriteResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *WriteBatchResponse) GetResolvedIds() []string {
+	if x != nil {
+		return x.ResolvedIds
 	}
 	return nil
 }
@@ -6523,9 +6542,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\x12\x16\n" +
 	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
-	"deadlineMs\"]\n" +
+	"deadlineMs\"\x80\x01\n" +
 	"\x16PostObligationsRequest\x12C\n" +
-	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xca\x01\n" +
+	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\x12!\n" +
+	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\"\xca\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6613,9 +6633,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x12'\n" +
 	"\x05trade\x18( \x01(\v2\x11.cervane.v1.TradeR\x05trade\">\n" +
 	"\x11WriteBatchRequest\x12)\n" +
-	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"G\n" +
+	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"j\n" +
 	"\x12WriteBatchResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.cervane.v1.WriteResultR\aresults\"T\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.cervane.v1.WriteResultR\aresults\x12!\n" +
+	"\fresolved_ids\x18\x02 \x03(\tR\vresolvedIds\"T\n" +
 	"\x13SubmitCyclesRequest\x12=\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\"\xac\x01\n" +
 	"\fSubmitResult\x12\x14\n" +

@@ -200,8 +200,10 @@ type Backing struct {
 	IsIncarnationStarted bool `protobuf:"varint,11,opt,name=is_incarnation_started,json=isIncarnationStarted,proto3" json:"is_incarnation_started,omitempty"`
 	// The ledger has suspended its payments only because events preceded its first incarnation, whose start ends that.
 	ResumesAtStart bool `protobuf:"varint,12,opt,name=resumes_at_start,json=resumesAtStart,proto3" json:"resumes_at_start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of addresses whose first payout was the return of a deposit, from state-machine version 8 on.
+	ReturnAddressCount uint64 `protobuf:"varint,13,opt,name=return_address_count,json=returnAddressCount,proto3" json:"return_address_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Backing) Reset() {
@@ -316,6 +318,13 @@ func (x *Backing) GetResumesAtStart() bool {
 		return x.ResumesAtStart
 	}
 	return false
+}
+
+func (x *Backing) GetReturnAddressCount() uint64 {
+	if x != nil {
+		return x.ReturnAddressCount
+	}
+	return 0
 }
 
 // Attestation is one attestor's report of the events after Backing.last_event.
@@ -760,7 +769,7 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xa4\x04\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\xd6\x04\n" +
 	"\aBacking\x12'\n" +
 	"\x05vault\x18\x01 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x125\n" +
 	"\n" +
@@ -776,7 +785,8 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x0eincarnation_id\x18\n" +
 	" \x01(\x04R\rincarnationId\x124\n" +
 	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\x12(\n" +
-	"\x10resumes_at_start\x18\f \x01(\bR\x0eresumesAtStart\"s\n" +
+	"\x10resumes_at_start\x18\f \x01(\bR\x0eresumesAtStart\x120\n" +
+	"\x14return_address_count\x18\r \x01(\x04R\x12returnAddressCount\"s\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +

@@ -183,6 +183,11 @@ func (m *Backing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReturnAddressCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnAddressCount))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ResumesAtStart {
 		i--
 		if m.ResumesAtStart {
@@ -773,6 +778,9 @@ func (m *Backing) SizeVT() (n int) {
 	}
 	if m.ResumesAtStart {
 		n += 2
+	}
+	if m.ReturnAddressCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnAddressCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1618,6 +1626,25 @@ func (m *Backing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumesAtStart = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnAddressCount", wireType)
+			}
+			m.ReturnAddressCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnAddressCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

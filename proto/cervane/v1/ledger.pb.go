@@ -4351,8 +4351,10 @@ func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
 
 // PostsQuery asks for the result that a new attempt of each post would have.
 type PostsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Posts         []*PostCommand         `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Posts []*PostCommand         `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
+	// See PostObligationsRequest.
+	ResolvesIds   bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4392,6 +4394,13 @@ func (x *PostsQuery) GetPosts() []*PostCommand {
 		return x.Posts
 	}
 	return nil
+}
+
+func (x *PostsQuery) GetResolvesIds() bool {
+	if x != nil {
+		return x.ResolvesIds
+	}
+	return false
 }
 
 // DepositsQuery asks whether each deposit would be rejected or be a duplicate.
@@ -5524,7 +5533,9 @@ func (x *PositionsQuery) GetPageToken() []byte {
 
 type LedgerQueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// See WriteBatchResponse.
+	ResolvedIds []string `protobuf:"bytes,530,rep,name=resolved_ids,json=resolvedIds,proto3" json:"resolved_ids,omitempty"`
+	Error       *Error   `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The ledger time and the cursor of the state that was read.
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -5615,6 +5626,13 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *LedgerQueryResult) GetResolvedIds() []string {
+	if x != nil {
+		return x.ResolvedIds
+	}
+	return nil
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -6966,10 +6984,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
 	"\x11LedgerStatusQuery\x12?\n" +
 	"\x19after_revocation_sequence\x18F \x01(\x04H\x00R\x17afterRevocationSequence\x88\x01\x01B\x1c\n" +
-	"\x1a_after_revocation_sequence\";\n" +
+	"\x1a_after_revocation_sequence\"^\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
-	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"H\n" +
+	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\x12!\n" +
+	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\"H\n" +
 	"\rDepositsQuery\x127\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"O\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
@@ -7057,8 +7076,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\x88\x12\n" +
-	"\x11LedgerQueryResult\x12'\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xac\x12\n" +
+	"\x11LedgerQueryResult\x12\"\n" +
+	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +

@@ -4365,6 +4365,16 @@ func (m *PostsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResolvesIds {
+		i--
+		if m.ResolvesIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Posts) > 0 {
 		for iNdEx := len(m.Posts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Posts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5396,6 +5406,17 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ResolvedIds) > 0 {
+		for iNdEx := len(m.ResolvedIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ResolvedIds[iNdEx])
+			copy(dAtA[i:], m.ResolvedIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResolvedIds[iNdEx])))
+			i--
+			dAtA[i] = 0x21
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.DebtGraphPages) > 0 {
 		for iNdEx := len(m.DebtGraphPages) - 1; iNdEx >= 0; iNdEx-- {
@@ -8483,6 +8504,9 @@ func (m *PostsQuery) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ResolvesIds {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9095,6 +9119,12 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 	if len(m.DebtGraphPages) > 0 {
 		for _, b := range m.DebtGraphPages {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ResolvedIds) > 0 {
+		for _, s := range m.ResolvedIds {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -19246,6 +19276,26 @@ func (m *PostsQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvesIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResolvesIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23270,6 +23320,38 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DebtGraphPages = append(m.DebtGraphPages, make([]byte, postIndex-iNdEx))
 			copy(m.DebtGraphPages[len(m.DebtGraphPages)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResolvedIds = append(m.ResolvedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -86,6 +86,7 @@ const (
 
 // The fields of LedgerQueryResult.
 const (
+	LedgerQueryResultResolvedIds           = 530
 	LedgerQueryResultError                 = 1
 	LedgerQueryResultTimeMS                = 2
 	LedgerQueryResultCursor                = 3
