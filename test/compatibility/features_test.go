@@ -36,7 +36,7 @@ func newSettings(ledger uint32, participant string, settings *pb.AccountSettings
 	return &pb.Write{Kind: &pb.Write_Settings{Settings: request}}
 }
 
-// buildFeatureWrites leaves trades, withdrawals, settings, and urgent and confirmed debts, each both open and ended.
+// buildFeatureWrites leaves withdrawals, settings, and urgent and confirmed debts, each both open and ended.
 func buildFeatureWrites(prefix string) []*pb.Write {
 	payer, payee, chained, provider, mover := prefix+"payer", prefix+"payee", prefix+"chained", prefix+"provider", prefix+"mover"
 	writes := []*pb.Write{
@@ -76,6 +76,13 @@ func buildFeatureWrites(prefix string) []*pb.Write {
 			}}})
 		}
 	}
+	return writes
+}
+
+// buildTradePosts has the first side of four trades, and cancels the last.
+func buildTradePosts(prefix string) (writes []*pb.Write) {
+	payer, payee := prefix+"payer", prefix+"payee"
+	add := func(write *pb.Write) { writes = append(writes, write) }
 	for id, amount := range []int64{40, 9_000_000, 41, 42} {
 		trade := &pb.PostTradeRequest{
 			Id: fmt.Sprint("trade-", id), Party: payer, Counterparty: payee, SliceCount: 2,
@@ -140,6 +147,8 @@ func (s *featureScript) sendFeatures(prefix string) {
 		}}))(t)
 	}
 	requireResults(t, s.operator, buildFeatureWrites(prefix), false)
+	// An operator's trade would await an approval.
+	requireResults(t, s.actAs(auth.ScopeParticipant, prefix+"payer"), buildTradePosts(prefix), false)
 	requireResults(t, s.actAs(auth.ScopeParticipant, prefix+"payee"), buildTradeMatches(prefix), false)
 	clustertest.WaitUntil(t, func() error {
 		trade, err := s.operator.GetTrade(ctx, buildTradeKey(prefix, 0))
@@ -222,7 +231,7 @@ func (s *featureScript) sendChainEvents(prefix string) {
 // repeatFeatures repeats requests of sendFeatures under their IDs.
 func repeatFeatures(t *testing.T, operator *client.Client, prefix string) {
 	t.Helper()
-	requireResults(t, operator, slices.Concat(buildFeatureWrites(prefix), buildTradeMatches(prefix)), true)
+	requireResults(t, operator, slices.Concat(buildFeatureWrites(prefix), buildTradePosts(prefix), buildTradeMatches(prefix)), true)
 	requireSettledMove(t, operator, prefix)
 }
 
