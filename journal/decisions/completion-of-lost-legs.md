@@ -95,3 +95,26 @@ the shard, and then accepts the loss and repeats every post. It requires conserv
 | Seed 1: the ledger and the shard | 607, all inferred | 232 |
 
 With so few ledgers, a leg has a one in three chance of being followed by another on the same ledger.
+
+## Legs that wait (version 8)
+
+Independent tests showed that the runbook could not fund a leg whose funding was a lost transfer, and that it gave up at a lost release or amendment.
+
+| Option for the funds | Verdict |
+|---|---|
+| Complete every leg at once, and let the payer overdraw | No cycle would wait. But balances would be negative in statements, the audit and a vault's backing. |
+| Admit every transfer of an operator | A back office's new payments would take the legs' funds, and members could repeat nothing. |
+| A flag on each repeated write | Every client would have to change. |
+| **The ledger learns its waiting pairs, and admits a payment whose payee lacks funds for one** | Chosen. A payer that cannot make such a payment counts as lacking funds too, so chains unwind without an operator. |
+
+Completing the legs in strict order does not avoid a gridlock either, because a leg can overtake an earlier transfer of its payer. The runbook resolves that with a temporary deposit.
+
+The ledger raises a debt for each leg in the entry that completes it. Raising it once by the sum of the missing legs, as a lost debt is restored, races with a watcher's claim and with a second run.
+It stops trusting a leg once it has made payments without it, since those may have paid the same debt. For that reason `ledger resume`, which the vault's steps end with, no longer ends the completion.
+
+The two limits above are lifted. The member between two lost legs is now chosen among those with both debts: the finder could have chosen it, and a valid cycle is better than a split one.
+Only the first ledger that lacks a party chooses, so two runs cannot differ. Storing the whole cycle with each leg was not built, because every cycle would pay for it.
+For a client's leg with several debts, the first attempt read the client's repeated submission from the shard, but the shard withdraws that at once. The operator now passes it, and its digest confirms it.
+
+**The drill.** `TestAcceptedLossLeavesNoCycleSplit` failed for 6 of 8 seeds on release 0.5.0. It then failed for 7 of 12 on the first version of these rules, and showed two
+faults: a voided withdrawal could not be repeated, and each run forgot the payers of a chain of transfers. Its moves and trades start on an intact ledger, because an undone cycle needs the temporary deposit.

@@ -74,3 +74,16 @@ and kills of the ledger's leader and the log archive. The attestors ran in the t
 - A daily limit on payouts in the contract.
 - A change of the attestors' names on the ledger. Their tokens and their keys can be replaced.
 - A limit on the addresses of returned deposits. The least deposit bounds them by cost.
+
+## Which request a lost payout was
+
+The chain has only an address and its total. The ledger took any withdrawal that fitted an overpayment for its repetition, and a returned deposit too.
+
+| Option | Verdict |
+|---|---|
+| Admit a repetition only from an operator's token | A back office sends members' new withdrawals with such a token, and retries them. |
+| Append the requests' IDs to the attestors' transactions | It publishes members' IDs, needs each payment's transaction to be read, and covers no payout from before the upgrade. |
+| Remember what an operator has set off, and refuse the member's next equal request | Another guess: a weekly payment uses up the mark, and the repetition is then paid. |
+| **An operator's `is_already_paid`, under the member's request ID** | Chosen. The flag is no part of the digest, so the member's repetition is a duplicate. The command refuses to invent an ID. |
+
+An overpayment is now its own amount, which only a payment raises and only that flag lowers. One guess remains: a deposit with an invalid name is returned as soon as it is read, and a later payment to its sender counts as that return.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
@@ -269,4 +270,15 @@ func waitForAcceptance(f *awaitedHostFixture, group, expectedEvidence string) er
 		return fmt.Errorf("%s has evidence=%q, expected %q", group, decisions[0].Evidence, expectedEvidence)
 	}
 	return nil
+}
+
+func TestAcceptanceNeedsTheClustersBackupFile(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1 2 3", "", "")
+	require.NoError(t, started.CheckBackupFile(t.Context()))
+	enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	require.NoError(t, started.CheckBackupFile(t.Context()))
+	// A copy of the operator's directory from before the backup lacks the file.
+	require.NoError(t, os.Remove(filepath.Join(started.GetCredentialsDirectory(), config.BackupFileName)))
+	requireErrorContaining(t, started.CheckBackupFile(t.Context()), "has a continuous backup")
 }

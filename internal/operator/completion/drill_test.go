@@ -19,14 +19,14 @@ import (
 )
 
 var (
-	firstDrillSeed = flag.Uint64("drill.seed", 1, "the first seed of TestAcceptedLossLeavesNoCycleSplit")
+	firstDrillSeed = flag.Uint64("drill.seed", 3, "the first seed of TestAcceptedLossLeavesNoCycleSplit")
 	drillSeedCount = flag.Uint64("drill.seed-count", 2, "the number of its seeds")
 )
 
 const (
 	drillLedgerCount = 3
 	drillRingCount   = 60
-	// drillDuration is the time of the loss. The rings end between half of it and a little after it.
+	// A ring takes between half of drillDuration and all of it.
 	drillDuration = 6 * time.Second
 	// maxRunbookRoundCount exceeds the length of each chain of lost writes that funds a leg.
 	maxRunbookRoundCount = 8
@@ -108,23 +108,31 @@ func (d *drill) loseGroups(random *rand.Rand, groups []string) (backups []string
 	defer traffic.Wait()
 	defer stopTraffic()
 	startedAt := time.Now()
-	sleepUntil := func(fraction float64) {
-		time.Sleep(time.Until(startedAt.Add(time.Duration(fraction * float64(drillDuration)))))
-	}
-	for _, ring := range d.rings {
+	// Half of the rings settle after the backups, and the loss follows most rings, however slow the machine is.
+	backupsTaken, finishedRings := make(chan struct{}), make(chan struct{}, len(d.rings))
+	for index, ring := range d.rings {
 		traffic.Go(func() {
-			ring.sendSteps(ctx, d, drillDuration/2+time.Duration(ring.random.Int64N(int64(drillDuration/2))))
+			if ring.sendSteps(ctx, d, ring.fundedStepCount); index%2 == 0 {
+				select {
+				case <-backupsTaken:
+				case <-ctx.Done():
+				}
+			}
+			ring.sendSteps(ctx, d, len(ring.steps))
+			finishedRings <- struct{}{}
 		})
 	}
 	for _, earliest := range []float64{0.1, 0.35} {
-		sleepUntil(earliest + 0.25*random.Float64())
+		time.Sleep(time.Until(startedAt.Add(time.Duration((earliest + 0.25*random.Float64()) * float64(drillDuration)))))
 		backups = append(backups, d.createBackup())
 	}
-	if random.IntN(2) == 0 {
+	if close(backupsTaken); random.IntN(2) == 0 {
 		request := &pb.CloseDayRequest{Date: time.Now().AddDate(0, 0, -1).Format(time.DateOnly), PayDue: random.IntN(2) == 0}
 		traffic.Go(func() { _, _ = d.sender.CloseDay(ctx, request) })
 	}
-	sleepUntil(0.8 + 0.2*random.Float64())
+	for range int((0.8 + 0.2*random.Float64()) * drillRingCount) {
+		<-finishedRings
+	}
 	targets := []string{"archive-1"}
 	for _, group := range groups {
 		targets = append(targets, strings.ReplaceAll(group, "-", "/"))

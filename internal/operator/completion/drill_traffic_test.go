@@ -23,10 +23,13 @@ type drillStep struct {
 
 // drillRing is the history of one cycle among members of its own, which have no funds to spare.
 type drillRing struct {
-	name    string
-	random  *rand.Rand
-	members []string
-	steps   []drillStep
+	name     string
+	random   *rand.Rand
+	members  []string
+	steps    []drillStep
+	duration time.Duration
+	// fundedStepCount steps precede the last post.
+	fundedStepCount int
 	// sentCount steps were sent before the loss.
 	sentCount int
 	// results describes the last repetition.
@@ -164,6 +167,7 @@ func planRing(name string, random *rand.Rand, intactLedger uint32, isSubmitted b
 			r.addWrite(change)
 		}
 	}
+	r.fundedStepCount, r.duration = len(r.steps), drillDuration/2+time.Duration(random.Int64N(int64(drillDuration/2)))
 	r.addPost(&pb.PostObligationRequest{Ledger: last.Ledger, Debtor: last.Payer, Id: name, Creditor: last.Payee, Amount: amount})
 	if isSubmitted {
 		r.steps = append(r.steps, drillStep{submission: submission})
@@ -171,10 +175,10 @@ func planRing(name string, random *rand.Rand, intactLedger uint32, isSubmitted b
 	return r
 }
 
-// sendSteps spreads the steps over about duration, and stops when ctx ends.
-func (r *drillRing) sendSteps(ctx context.Context, d *drill, duration time.Duration) {
-	for _, step := range r.steps {
-		if !wait.SleepUnlessDone(ctx, time.Duration(r.random.Int64N(2*int64(duration)/int64(len(r.steps))))) {
+// sendSteps continues until stepCount steps are sent, or ctx ends.
+func (r *drillRing) sendSteps(ctx context.Context, d *drill, stepCount int) {
+	for _, step := range r.steps[r.sentCount:stepCount] {
+		if !wait.SleepUnlessDone(ctx, time.Duration(r.random.Int64N(2*int64(r.duration)/int64(len(r.steps))))) {
 			return
 		}
 		r.sentCount++

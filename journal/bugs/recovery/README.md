@@ -1,6 +1,7 @@
 # bugs/recovery
 
 - [A cycle with a lost leg never ended, and every backup failed](backup-after-ledger-loss.md)
+- [A group continued from a backup, and logged no loss](backup-copy-counted-as-complete.md)
 - [A backup during a close restored to statements with paid debts as unpaid](backup-during-close.md)
 - [A backup held submissions that had no outcome](backup-holds-undecided-cycles.md)
 - [A backup ended an operator's leased pause](backup-lifts-pause.md)
@@ -12,13 +13,16 @@
 - [A healthy group reported a loss during a start](false-loss-report.md)
 - [A member of a rolled-back group reported no loss](fenced-without-loss-report.md)
 - [The first loss report undid a later change of members](first-report-adds-removed-member.md)
+- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
 - [A restore undid local settings silently](loss-report-local-settings.md)
 - [A loss report omitted the writes of a ledger that was slow to read](loss-report-slow-link.md)
 - [A loss report trusted a group that was rolled back to a point after the backup](loss-report-trusts-rollback.md)
 - [A loss report trusted a shard that had begun again](loss-report-trusts-wiped-shard.md)
 - [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md)
+- [After a restore, a backed ledger guessed which request a lost payout was](lost-payout-was-guessed.md)
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
+- [No day closed again after an accepted loss](no-close-after-a-loss.md)
 - [`accept-loss` failed although its group had continued](partial-acceptance.md)
 - [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
 - [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
@@ -38,8 +42,9 @@
 - [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
-- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
+- [The runbook ended with a member that had paid without being paid](runbook-left-cycles-split.md)
 - [A restored cluster got no loss report for its own backup](second-loss-report.md)
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)
+- [Stored settings fell behind after a loss or an interrupted addition](settings-after-a-loss.md)
 - [A ledger's accepted loss split a cycle between two intact ledgers](split-after-ledger-loss.md)
