@@ -23,6 +23,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/completion"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const amount = 100
@@ -425,4 +426,31 @@ func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
 	}
 	require.NoError(t, runWithSubmission(submission))
 	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
+}
+
+// No surviving group has the secret of such a cycle, the reference of a lost debt, or a lost hold.
+func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	post := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: amount, Reference: "timber"}
+	f.loseWrites([]string{"ledger-1"}, func() {
+		f.settleCycle(f.postRing("one-ledger", []uint32{1, 1}, "grace", "heidi"))
+		_, err := f.api.PostObligation(t.Context(), post)
+		require.NoError(t, err)
+		submission := f.postRing("other", []uint32{1, 2}, "alice", "bob")
+		submission.Legs[0].Allocations[0].ObligationId = post.Id
+		f.settleCycle(submission)
+	})
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	require.NoError(t, err)
+	_, err = f.api.PostObligation(t.Context(), post)
+	require.NoError(t, err)
+	debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: post.Id})
+	require.NoError(t, err)
+	if report.UndoneLegCount > 0 || debt.Reference != post.Reference {
+		err = fmt.Errorf("undone_leg_count=%d and reference=%q, expected 0 and %q", report.UndoneLegCount, debt.Reference, post.Reference)
+	}
+	knownissue.ExpectFailure(t, `undone_leg_count=2 and reference=""`, err)
 }
