@@ -304,6 +304,9 @@ const (
 
 // Replication, the log archive and backups.
 
+// VersionSealedRecords: every replica reads pb.MemberReport.sealed_record_id.
+const VersionSealedRecords = 8
+
 // Accepted losses and restores.
 const (
 	// VersionWaitingLegs: no hold, value date or amount of a debt refuses a lost leg. While one waits, a ledger admits the

@@ -1272,7 +1272,9 @@ type CopyManifest struct {
 	Directories []string               `protobuf:"bytes,1,rep,name=directories" json:"directories,omitempty"`
 	FileSizes   map[string]int64       `protobuf:"bytes,2,rep,name=file_sizes,json=fileSizes" json:"file_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The source no longer changes.
-	IsFinal       bool `protobuf:"varint,3,opt,name=is_final,json=isFinal" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,3,opt,name=is_final,json=isFinal" json:"is_final,omitempty"`
+	// Set with is_final: a replica's voting record, which the source has stopped using.
+	VotingRecord  []byte `protobuf:"bytes,4,opt,name=voting_record,json=votingRecord" json:"voting_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1328,13 @@ func (x *CopyManifest) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *CopyManifest) GetVotingRecord() []byte {
+	if x != nil {
+		return x.VotingRecord
+	}
+	return nil
 }
 
 type ReceiveFilesResponse struct {
@@ -1502,12 +1511,13 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\v2\x14.cervane.v1.NodeMoveR\x04move\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x04 \x01(\fR\acontent\x124\n" +
-	"\bmanifest\x18\x05 \x01(\v2\x18.cervane.v1.CopyManifestR\bmanifest\"\xd1\x01\n" +
+	"\bmanifest\x18\x05 \x01(\v2\x18.cervane.v1.CopyManifestR\bmanifest\"\xf6\x01\n" +
 	"\fCopyManifest\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\tR\vdirectories\x12F\n" +
 	"\n" +
 	"file_sizes\x18\x02 \x03(\v2'.cervane.v1.CopyManifest.FileSizesEntryR\tfileSizes\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\x1a<\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\x12#\n" +
+	"\rvoting_record\x18\x04 \x01(\fR\fvotingRecord\x1a<\n" +
 	"\x0eFileSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x16\n" +

@@ -1975,6 +1975,8 @@ type MemberReport struct {
 	IsRecordCurrent bool `protobuf:"varint,46,opt,name=is_record_current,json=isRecordCurrent,proto3" json:"is_record_current,omitempty"`
 	// Set in an answer: the asker has had no other voting record, as far as the sender has heard, since that of the question.
 	ConfirmsRecord bool `protobuf:"varint,47,opt,name=confirms_record,json=confirmsRecord,proto3" json:"confirms_record,omitempty"`
+	// Set in a question: the ID that the sender's record had until a shutdown, at which the receiver was one of its guarantors.
+	SealedRecordId uint64 `protobuf:"fixed64,81,opt,name=sealed_record_id,json=sealedRecordId,proto3" json:"sealed_record_id,omitempty"`
 	// Set in an answer: the sender's log, less the entries that it has not written and that no leader can count.
 	RetainedTerm  *uint64 `protobuf:"varint,48,opt,name=retained_term,json=retainedTerm,proto3,oneof" json:"retained_term,omitempty"`
 	RetainedIndex uint64  `protobuf:"varint,49,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
@@ -2210,6 +2212,13 @@ func (x *MemberReport) GetConfirmsRecord() bool {
 		return x.ConfirmsRecord
 	}
 	return false
+}
+
+func (x *MemberReport) GetSealedRecordId() uint64 {
+	if x != nil {
+		return x.SealedRecordId
+	}
+	return 0
 }
 
 func (x *MemberReport) GetRetainedTerm() uint64 {
@@ -3197,7 +3206,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9b\r\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xc5\r\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3228,6 +3237,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\trecord_id\x18- \x01(\x06R\brecordId\x12*\n" +
 	"\x11is_record_current\x18. \x01(\bR\x0fisRecordCurrent\x12'\n" +
 	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
+	"\x10sealed_record_id\x18Q \x01(\x06R\x0esealedRecordId\x12(\n" +
 	"\rretained_term\x180 \x01(\x04H\x01R\fretainedTerm\x88\x01\x01\x12%\n" +
 	"\x0eretained_index\x181 \x01(\x04R\rretainedIndex\x12:\n" +
 	"\fsaved_commit\x182 \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12%\n" +

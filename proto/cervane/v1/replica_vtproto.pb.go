@@ -1586,6 +1586,14 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.SealedRecordId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SealedRecordId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.CommittedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedIndex))
 		i--
@@ -3220,6 +3228,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.CommittedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
+	}
+	if m.SealedRecordId != 0 {
+		n += 10
 	}
 	if m.Candidacy != nil {
 		l = m.Candidacy.SizeVT()
@@ -7986,6 +7997,16 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRecordId", wireType)
+			}
+			m.SealedRecordId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedRecordId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Candidacy", wireType)
