@@ -1,8 +1,14 @@
 package client
 
 import (
+	"regexp"
+
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// storedUnknownLedger matches the UNKNOWN_LEDGER of a retired ledger, and its repetition. A ledger's stored results never
+// change their wording.
+var storedUnknownLedger = regexp.MustCompile(`ledger=\d+ is retired|was rejected with UNKNOWN_LEDGER`)
 
 // isUncertain reports whether the attempt that ended with err may have applied.
 func isUncertain(err *pb.Error) bool {
@@ -14,9 +20,12 @@ func isUncertain(err *pb.Error) bool {
 func IsVerdict(err *pb.Error) bool {
 	switch err.GetCode() {
 	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_INTERNAL, pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
-		// Gateways differ in these while a ledger is added, and in the size of a response.
-		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
+		// Gateways differ in the size of a response.
+		pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
 		return false
+	case pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER:
+		// Gateways differ in their own refusal while a ledger is added.
+		return storedUnknownLedger.MatchString(err.Message)
 	}
 	return !err.GetRetryable()
 }

@@ -216,3 +216,15 @@ func TestOnlyTheAttemptsOfOneCallShareAGeneratedRequestID(t *testing.T) {
 		t.Errorf(`the gateway got IDs %q, expected one ID twice, another ID, and "given"`, ids)
 	}
 }
+
+func TestRejectionByARetiredLedgerIsAVerdict(t *testing.T) {
+	for message, isVerdict := range map[string]bool{
+		"ledger=2 is retired; once the cause is removed, post it with attempt=1":                    true,
+		`request_id="wire" was rejected with UNKNOWN_LEDGER on ledger=2; use a new ID to try again`: true,
+		"ledger=4, expected 1 to 3": false,
+	} {
+		if err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "%s", message); client.IsVerdict(err) != isVerdict {
+			t.Errorf("error=%v, expected IsVerdict=%t", err, isVerdict)
+		}
+	}
+}
