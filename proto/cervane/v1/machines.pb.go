@@ -398,7 +398,7 @@ type MachineRecord struct {
 	IsRemoved    bool   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved" json:"is_removed,omitempty"`
 	// The machine runs nodes from files that were copied to it under release 0.4.0, and has not joined.
 	HasCopiedFiles bool `protobuf:"varint,5,opt,name=has_copied_files,json=hasCopiedFiles" json:"has_copied_files,omitempty"`
-	// The spare that takes over the nodes of this machine while it is dead.
+	// The spare that takes over the nodes of this machine while it is dead or drained.
 	SuccessorHost string `protobuf:"bytes,6,opt,name=successor_host,json=successorHost" json:"successor_host,omitempty"`
 	// At the start of its drain, the machine had two nodes that stand in for each other. Its targets may then have too.
 	HadRedundantNodes bool `protobuf:"varint,7,opt,name=had_redundant_nodes,json=hadRedundantNodes" json:"had_redundant_nodes,omitempty"`
@@ -495,7 +495,9 @@ type NodeMove struct {
 	// That of the node on the target.
 	Generation uint32 `protobuf:"varint,4,opt,name=generation" json:"generation,omitempty"`
 	// An operator has asked for this move. Any other ends with the drain of its source.
-	IsRequested   bool `protobuf:"varint,5,opt,name=is_requested,json=isRequested" json:"is_requested,omitempty"`
+	IsRequested bool `protobuf:"varint,5,opt,name=is_requested,json=isRequested" json:"is_requested,omitempty"`
+	// Set from MOVE_PHASE_ASSIGNED on.
+	SourceHost    string `protobuf:"bytes,6,opt,name=source_host,json=sourceHost" json:"source_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,13 @@ func (x *NodeMove) GetIsRequested() bool {
 		return x.IsRequested
 	}
 	return false
+}
+
+func (x *NodeMove) GetSourceHost() string {
+	if x != nil {
+		return x.SourceHost
+	}
+	return ""
 }
 
 // StoredJoinToken is the content of a join token.
@@ -1429,7 +1438,7 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12(\n" +
 	"\x10has_copied_files\x18\x05 \x01(\bR\x0ehasCopiedFiles\x12%\n" +
 	"\x0esuccessor_host\x18\x06 \x01(\tR\rsuccessorHost\x12.\n" +
-	"\x13had_redundant_nodes\x18\a \x01(\bR\x11hadRedundantNodes\"\xb4\x01\n" +
+	"\x13had_redundant_nodes\x18\a \x01(\bR\x11hadRedundantNodes\"\xd5\x01\n" +
 	"\bNodeMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.cervane.v1.MovePhaseR\x05phase\x12\x1f\n" +
@@ -1438,7 +1447,9 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12!\n" +
-	"\fis_requested\x18\x05 \x01(\bR\visRequested\"\x90\x02\n" +
+	"\fis_requested\x18\x05 \x01(\bR\visRequested\x12\x1f\n" +
+	"\vsource_host\x18\x06 \x01(\tR\n" +
+	"sourceHost\"\x90\x02\n" +
 	"\x0fStoredJoinToken\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +

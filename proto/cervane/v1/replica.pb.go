@@ -1559,10 +1559,12 @@ type MemberStatus struct {
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The replicas that are silent or have been replaced, and without which this one cannot catch up.
 	AwaitedMemberIds []uint64 `protobuf:"varint,6,rep,packed,name=awaited_member_ids,json=awaitedMemberIds,proto3" json:"awaited_member_ids,omitempty"`
-	LastIndex        uint64   `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CommitIndex      uint64   `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	AppliedIndex     uint64   `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	SnapshotIndex    uint64   `protobuf:"varint,10,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	// Those of awaited_member_ids that run as successors, so that their predecessors are awaited.
+	ReplacedMemberIds []uint64 `protobuf:"varint,45,rep,packed,name=replaced_member_ids,json=replacedMemberIds,proto3" json:"replaced_member_ids,omitempty"`
+	LastIndex         uint64   `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitIndex       uint64   `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	AppliedIndex      uint64   `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	SnapshotIndex     uint64   `protobuf:"varint,10,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// The group's clock at applied_index.
 	TimeMs int64 `protobuf:"varint,11,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The member's wall clock less the median of the members' wall clocks.
@@ -1670,6 +1672,13 @@ func (x *MemberStatus) GetFenced() bool {
 func (x *MemberStatus) GetAwaitedMemberIds() []uint64 {
 	if x != nil {
 		return x.AwaitedMemberIds
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetReplacedMemberIds() []uint64 {
+	if x != nil {
+		return x.ReplacedMemberIds
 	}
 	return nil
 }
@@ -3170,14 +3179,15 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xaa\b\n" +
+	"\b_version\"\xda\b\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12,\n" +
-	"\x12awaited_member_ids\x18\x06 \x03(\x04R\x10awaitedMemberIds\x12\x1d\n" +
+	"\x12awaited_member_ids\x18\x06 \x03(\x04R\x10awaitedMemberIds\x12.\n" +
+	"\x13replaced_member_ids\x18- \x03(\x04R\x11replacedMemberIds\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12#\n" +
