@@ -5541,9 +5541,11 @@ type ConfigureParticipantRequest struct {
 	// The upper limit of reserved + escrowed on each ledger; 0 means no limit.
 	EscrowCap *int64 `protobuf:"varint,6,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
 	// If set, the call is refused unless every selected ledger has this currency.
-	Currency      string `protobuf:"bytes,7,opt,name=currency,proto3" json:"currency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Currency string `protobuf:"bytes,7,opt,name=currency,proto3" json:"currency,omitempty"`
+	// These ledgers keep their controls. With an empty ledgers, the change still holds for those that are added later.
+	ExcludedLedgers []uint32 `protobuf:"varint,53,rep,packed,name=excluded_ledgers,json=excludedLedgers,proto3" json:"excluded_ledgers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConfigureParticipantRequest) Reset() {
@@ -5623,6 +5625,13 @@ func (x *ConfigureParticipantRequest) GetCurrency() string {
 		return x.Currency
 	}
 	return ""
+}
+
+func (x *ConfigureParticipantRequest) GetExcludedLedgers() []uint32 {
+	if x != nil {
+		return x.ExcludedLedgers
+	}
+	return nil
 }
 
 type ConfigureParticipantResponse struct {
@@ -6961,7 +6970,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x13ListMembersResponse\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.cervane.v1.MemberR\amembers\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12!\n" +
-	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\xb1\x02\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\xdc\x02\n" +
 	"\x1bConfigureParticipantRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -6971,7 +6980,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\tsuspended\x18\x05 \x01(\bH\x01R\tsuspended\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"escrow_cap\x18\x06 \x01(\x03H\x02R\tescrowCap\x88\x01\x01\x12\x1a\n" +
-	"\bcurrency\x18\a \x01(\tR\bcurrencyB\x0f\n" +
+	"\bcurrency\x18\a \x01(\tR\bcurrency\x12)\n" +
+	"\x10excluded_ledgers\x185 \x03(\rR\x0fexcludedLedgersB\x0f\n" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +
