@@ -87,6 +87,11 @@ func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing) error 
 	if err != nil || len(events) == 0 {
 		return err
 	}
+	// The ledger returns a deposit for an unknown name only once it sees that no earlier incarnation had that member.
+	hasOnlyDeposits := !slices.ContainsFunc(events, func(event *pb.ChainEvent) bool { return event.Deposit == 0 })
+	if backing.LastEvent == nil && hasOnlyDeposits && len(events) < int(limit) {
+		return nil
+	}
 	digest := pb.ExtendChainDigest(backing.EventsSha256, events)
 	if slices.ContainsFunc(backing.Attestations, func(report *pb.Attestation) bool {
 		return report.Attestor == a.Name && bytes.Equal(report.EventsSha256, digest)

@@ -54,7 +54,7 @@ func TestOneFalseAttestorNeitherIssuesNorBlocksFunds(t *testing.T) {
 	}
 }
 
-func TestOperatorReturnsAMisspeltDepositThatPrecedesTheIncarnation(t *testing.T) {
+func TestMisspeltDepositThatPrecedesTheIncarnationIsReturned(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, "replica_count=1", "finder_count=0")
 	f.chain.SendDeposit("alcie", 7)
@@ -63,17 +63,31 @@ func TestOperatorReturnsAMisspeltDepositThatPrecedesTheIncarnation(t *testing.T)
 	f.startAttestor(1)
 	f.mineUntil(f.checkDrained)
 	accounts, err := f.Operator.ListAccounts(t.Context(), &pb.ListAccountsRequest{Ledger: 1})
-	isCredited := func(account *pb.Account) bool { return account.Participant == "alcie" && account.Balance == 7 }
-	if !slices.ContainsFunc(accounts.GetAccounts(), isCredited) || f.IsMember(t, "alcie") {
-		t.Fatalf("accounts={%v} with error=%v, expected balance=7 for alcie, which is no member", accounts, err)
+	require.NoError(t, err)
+	if slices.ContainsFunc(accounts.Accounts, func(account *pb.Account) bool { return account.Participant == "alcie" }) || f.IsMember(t, "alcie") {
+		t.Errorf("accounts={%v}, expected none for alcie, which is no member", accounts)
 	}
-	recipient := f.chain.NewAddress()
-	require.NoError(t, f.requestWithdrawal("alcie", "return", recipient, 7))
-	f.mineUntil(f.checkDrained)
-	if balance, violations := f.chain.ReadBalance(recipient), f.listViolations(); balance != 7 || len(violations) > 0 {
-		t.Errorf("balance=%d with violations=%q, expected 7 and none", balance, violations)
+	if holdings, violations := f.chain.ReadBalance(f.chain.Vault.Address.Hex()), f.listViolations(); holdings != 0 || len(violations) > 0 {
+		t.Errorf("holdings=%d with violations=%q, expected 0 and none", holdings, violations)
 	}
 	f.RequireAudit(t)
+}
+
+func TestMisspeltDepositDelaysNoOtherWhileTheRegistryIsDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "replica_count=1", "finder_count=0")
+	f.startAttestor(0)
+	f.startAttestor(1)
+	f.mineUntil(f.checkDrained)
+	f.KillNodes("coordinator")
+	// The new gateway knows bob, who has no account, only from the ledgers.
+	f.KillNodes("gateway")()
+	f.chain.SendDeposit("alcie", 7)
+	f.chain.SendDeposit("bob", 50)
+	f.mineUntil(func() error { return errors.Join(f.checkBalance("bob", 50), f.checkDrained()) })
+	if holdings := f.chain.ReadBalance(f.chain.Vault.Address.Hex()); holdings != 50 {
+		t.Errorf("holdings=%d, expected 50", holdings)
+	}
 }
 
 func TestNothingIsPaidBeforeTheLogArchiveHasIt(t *testing.T) {

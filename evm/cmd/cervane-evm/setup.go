@@ -73,6 +73,7 @@ func newDeployCommand() *cobra.Command {
 
 func newBindCommand() *cobra.Command {
 	var vaultText, nameList *string
+	var isTakeover bool
 	command := newSessionCommand("bind", "Make a vault the only source of a ledger's funds, for good (operators only)", "",
 		func(s *session, command *cobra.Command) error {
 			address, err := parseAddress("vault", *vaultText)
@@ -83,6 +84,11 @@ func newBindCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !isTakeover {
+				if err := s.checkVaultUnused(vault); err != nil {
+					return err
+				}
+			}
 			if err := s.bindVault(vault, strings.Split(*nameList, ",")); err != nil {
 				return err
 			}
@@ -91,7 +97,26 @@ func newBindCommand() *cobra.Command {
 		})
 	vaultText = addRequiredFlag(command, "vault", "the vault's `address`")
 	nameList = addRequiredFlag(command, "attestors", "the `names` in the three attestors' tokens, separated by commas")
+	command.Flags().BoolVar(&isTakeover, "take-over", false, "bind a vault that has backed another cluster, which must never run again")
 	return command
+}
+
+// checkVaultUnused refuses a vault whose attestors have served another ledger, because both would credit its deposits.
+// A ledger that is suspended after a restore or an accepted loss may be that ledger.
+func (s *session) checkVaultUnused(vault *ethereum.Vault) error {
+	incarnationID, err := ethereum.CallMethod[uint64](vault.Contract, &bind.CallOpts{Context: s.ctx}, "incarnationId")
+	if err != nil || incarnationID == 0 {
+		return err
+	}
+	if backing, _ := s.api.GetBacking(s.ctx, &pb.GetBackingRequest{Ledger: s.ledger.Ledger}); backing != nil {
+		return nil
+	}
+	status, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+	if err != nil || status.Ledgers[s.ledger.Ledger-1].Status.GetPaymentsSuspended() {
+		return err
+	}
+	return fmt.Errorf("vault=%s already backs a ledger with incarnation_id=%d; pass --take-over only if that ledger is lost for good",
+		vault.Address, incarnationID)
 }
 
 func (s *session) bindVault(vault *ethereum.Vault, attestors []string) error {

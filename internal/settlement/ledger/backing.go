@@ -121,13 +121,21 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	// The effects are the cluster's own, not those of the attestor that came second.
 	defer l.setActor(l.actor)
 	l.setActor(wire.Actor{})
+	isFirstIncarnation := l.startsFirstIncarnation(command.Events)
 	for _, event := range command.Events {
 		// A lost incarnation may have had that member, and paid its deposit out.
-		l.applyChainEvent(event, l.backing.IsIncarnationStarted && slices.Contains(command.UnknownNames, event.Participant))
+		l.applyChainEvent(event, (isFirstIncarnation || l.backing.IsIncarnationStarted) && slices.Contains(command.UnknownNames, event.Participant))
 	}
 	l.confirmPaidWithdrawals()
 	l.updateVaultSuspension()
 	return accepted
+}
+
+// startsFirstIncarnation reports whether events show that the vault has had only deposits before the ledger's incarnation.
+func (l *Ledger) startsFirstIncarnation(events []*pb.ChainEvent) bool {
+	index := slices.IndexFunc(events, func(event *pb.ChainEvent) bool { return event.Deposit == 0 })
+	return l.version >= machine.VersionFirstIncarnationReturns && events[0].Sequence == 1 && index >= 0 &&
+		events[index].IncarnationId == l.backing.IncarnationId
 }
 
 // checkDepositsFit keeps every total within the supply. A vault has the same limit.
@@ -150,6 +158,10 @@ func (l *Ledger) applyChainEvent(event *pb.ChainEvent, isUnknownName bool) {
 	case event.Deposit == 0:
 		l.recordPayment(event.Address, event.PaidTotal)
 	case isUnknownName || l.isRetired() || !l.creditDeposit(event):
+		// A return cannot be refused, so it must not use up the members' addresses.
+		if l.version >= machine.VersionWithdrawalAddresses && l.payouts.all.FindItem(event.Address) == nil {
+			l.backing.ReturnAddressCount++
+		}
 		l.changePayout(event.Address, payoutChange{ordered: event.Deposit})
 	}
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Chain{Chain: event}})
@@ -190,7 +202,7 @@ func (l *Ledger) checkBackedTransfer(command *pb.TransferCommand) *pb.LedgerResu
 		return newRejection(invalid, "beneficiary=%q has a wrong EIP-55 checksum, so it is probably mistyped", command.Beneficiary)
 	case command.Amount < vault.MinPayout && !l.isRepeatedPayout(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=%d is below min_payout=%d", command.Amount, vault.MinPayout)
-	case l.payouts.all.FindItem(address) == nil && l.payouts.all.GetCount() >= maxPayoutAddresses:
+	case l.payouts.all.FindItem(address) == nil && l.payouts.all.GetCount()-int(l.backing.ReturnAddressCount) >= maxPayoutAddresses:
 		return newRejection(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
 			"ledger=%d has paid its maximum of %d addresses; use an earlier one", l.config.ID, maxPayoutAddresses)
 	}

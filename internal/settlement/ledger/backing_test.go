@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -373,5 +374,49 @@ func TestOperatorRecordsTheBanksPayoutsBeforeMembersCanSpend(t *testing.T) {
 				t.Errorf("pending=%v, expected none", pending)
 			}
 		})
+	}
+}
+
+func TestUnknownNamesDepositBeforeTheFirstIncarnationIsReturned(t *testing.T) {
+	t.Parallel()
+	const version = machine.VersionFirstIncarnationReturns
+	for _, testCase := range []struct {
+		version            uint8
+		hasLostIncarnation bool
+		expectedReturn     int64
+	}{{version: version - 1}, {version: version, expectedReturn: 7}, {version: version, hasLostIncarnation: true}} {
+		f := newFixture(t)
+		f.version = testCase.version
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		events := []*pb.ChainEvent{{Participant: unknownName, Deposit: 7}, {IncarnationId: f.readBacking(0).Backing.IncarnationId}}
+		if testCase.hasLostIncarnation {
+			events = slices.Insert(events, 1, &pb.ChainEvent{IncarnationId: 2})
+		}
+		for index, event := range events {
+			event.Sequence, event.BlockHash, event.Address = uint64(index+1), "hash", "0xab"
+		}
+		command := &pb.AttestCommand{Events: events, UnknownNames: []string{unknownName}}
+		for _, attestor := range []string{"a", "b"} {
+			f.asMember(attestor).expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: command}}, codeSuccess)
+		}
+		if backing := f.readBacking(0).Backing; backing.OrderedTotal != testCase.expectedReturn || backing.DepositedTotal != 7 {
+			t.Errorf("%+v: backing={%v}", testCase, backing)
+		}
+	}
+}
+
+func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
+	t.Parallel()
+	for version, expectedCount := range map[uint8]uint64{machine.VersionWithdrawalAddresses - 1: 0, machine.VersionWithdrawalAddresses: 1} {
+		f := newFixture(t)
+		f.version = version
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		f.startIncarnation()
+		for range 2 {
+			f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 7})
+		}
+		if count := f.readBacking(0).Backing.ReturnAddressCount; count != expectedCount {
+			t.Errorf("version=%d: return_address_count=%d, expected %d", version, count, expectedCount)
+		}
 	}
 }

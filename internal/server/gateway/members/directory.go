@@ -145,7 +145,7 @@ func (d *Directory) ResolveMembers(
 		if registryError != nil {
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
-			d.cacheNotedMembers(ctx, names)
+			_ = d.cacheNotedMembers(ctx, names) // Any ledger's note suffices.
 		} else {
 			d.markRemovedPayees(ctx, references, additions, matches)
 		}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,22 +43,38 @@ func (d *Directory) replicateMembership(ctx context.Context, removalSequence uin
 	<-ctx.Done()
 }
 
-// cacheNotedMembers caches those of names that a reachable ledger has noted since their last removal.
-func (d *Directory) cacheNotedMembers(ctx context.Context, names []string) {
+// cacheNotedMembers caches those of names that a reachable ledger has noted since their last removal. It returns the
+// error of a ledger that has not answered.
+func (d *Directory) cacheNotedMembers(ctx context.Context, names []string) *pb.Error {
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.Cache.HasNames(name) })
 	if len(names) == 0 {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	kind := &pb.LedgerQuery_MemberNotes{MemberNotes: &pb.MemberNotes{ClusterId: d.clusterID, Names: names}}
-	concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+	return cmp.Or(concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: kind})
 		for _, notes := range result.MemberNotes {
 			d.Cache.addNames(notes.RemovalSequence, notes.Names...)
 		}
 		return err
-	})
+	})...)
+}
+
+// IsUnknownToLedgers reports whether every ledger answers that it has no note of name, and no
+// account of it unless it was removed. A confirmed addition leaves one of those, so without the registry such a name counts as no member's.
+func (d *Directory) IsUnknownToLedgers(ctx context.Context, name string) bool {
+	if d.cacheNotedMembers(ctx, []string{name}) != nil || d.Cache.HasNames(name) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+	defer cancel()
+	kind := &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Participant: name, Limit: 1}}
+	return d.Cache.HasRemoval(name) || !slices.Contains(concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) bool {
+		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: kind})
+		return err == nil && len(result.Accounts) == 0
+	}), false)
 }
 
 // renewNotesPeriodically keeps the notes from expiring. Its schedule follows the wall clock, so that a restart neither

@@ -67,7 +67,8 @@ func (s *Service) AttestEvents(ctx context.Context, request *pb.AttestEventsRequ
 	}
 	checkMember := s.members.ResolveMembers(ctx, references)
 	for _, reference := range references {
-		if err := checkMember(reference); err.GetRetryable() {
+		// Events apply in order, so one name must not make all later ones wait for the registry.
+		if err := checkMember(reference); err.GetRetryable() && !s.members.IsUnknownToLedgers(ctx, reference.Name) {
 			return nil, err
 		} else if err != nil {
 			command.UnknownNames = append(command.UnknownNames, reference.Name)
