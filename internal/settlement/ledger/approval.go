@@ -39,6 +39,7 @@ func (l *Ledger) setApprovalThreshold(command *pb.SetApprovalThresholdRequest) *
 
 // applyOperatorWrite applies a write of the current actor, an operator, or stores it for its approval.
 func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader, undecided undecidedWrites) (result *pb.LedgerResult) {
+	l.adoptPendingID(command.GetTransfer())
 	defer func() {
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
 			undecided.addWrite(command, result)

@@ -14,6 +14,7 @@ func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryRe
 	// guardErrors has the result of each deposit if its ID is unused.
 	commands, guardErrors := make([]*pb.LedgerCommand, len(query.Deposits)), make([]*pb.Error, len(query.Deposits))
 	for index, deposit := range query.Deposits {
+		l.adoptPendingID(deposit)
 		commands[index] = &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}}
 		guardErrors[index] = l.checkGuards(commands[index]).GetError()
 		if guardErrors[index] == nil && version >= machine.VersionGuardTable && l.needsApproval(commands[index]) {

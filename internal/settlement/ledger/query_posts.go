@@ -30,8 +30,17 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		}
 	}
 	ledgerID, lookup := l.config.ID, l.captureDeferred()
+	if query.ResolvesIds {
+		result.ResolvedIds = l.findOpenSpellings(query.Posts)
+	}
 	return func(history machine.HistoryReader) error {
 		defer lookup.ReleaseView()
+		for index, openID := range result.ResolvedIds {
+			var err error
+			if result.ResolvedIds[index], err = resolveSpelling(history, lookup, query.Posts[index], openID); err != nil {
+				return err
+			}
+		}
 		for _, index := range unopenedIndexes {
 			post := wire.ConvertPost(query.Posts[index])
 			key := debts.ComputeKey(post.Debtor, post.ID)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -315,25 +315,28 @@ func addNextAttempt(rejection *pb.LedgerResult, rejectedAttempt uint32) *pb.Ledg
 	return rejection
 }
 
-// maxPaddedIDDigits exceeds the length of a bank's reference.
-const maxPaddedIDDigits = 40
-
 // adoptPaddedID gives a command with IgnoresLeadingZeros the spelling of its ID that is already used, if any, so that it
 // repeats that write. It clears the flag, which is no part of the write's digest.
 func adoptPaddedID(command *pb.TransferCommand, version uint8, isUsed func(machine.IDKey) bool) {
 	if !command.IgnoresLeadingZeros || version < machine.VersionPaddedIDs {
 		return
 	}
+	findSpelling := lookalike.FindSpelling
+	if version < machine.VersionIDSpellings {
+		findSpelling = lookalike.FindPadding
+	}
 	command.IgnoresLeadingZeros = false
-	getKey := func(id string) machine.IDKey { return machine.NewIDKey(idRequest, command.Payer, id) }
-	if strings.Trim(command.RequestId, "0123456789") != "" || command.RequestId == "" || isUsed(getKey(command.RequestId)) {
+	command.RequestId, _ = findSpelling(command.RequestId, func(id string) bool { return isUsed(machine.NewIDKey(idRequest, command.Payer, id)) })
+}
+
+// adoptPendingID gives a command with IgnoresLeadingZeros the spelling of its ID that awaits an approval, if any.
+func (l *Ledger) adoptPendingID(command *pb.TransferCommand) {
+	if !command.GetIgnoresLeadingZeros() || l.approvals.GetCount() == 0 || l.version < machine.VersionIDSpellings {
 		return
 	}
-	for id := cmp.Or(strings.TrimLeft(command.RequestId, "0"), "0"); len(id) <= maxPaddedIDDigits; id = "0" + id {
-		if isUsed(getKey(id)) {
-			command.RequestId = id
-			return
-		}
+	isPending := func(id string) bool { return l.approvals.FindItem(formatApprovalID(command.Payer, id)) != nil }
+	if id, isFound := lookalike.FindSpelling(command.RequestId, isPending); isFound {
+		command.RequestId = id
 	}
 }
 

@@ -21,7 +21,8 @@ func (s *Service) ConfigureParticipant(
 	ctx context.Context, request *pb.ConfigureParticipantRequest,
 ) (*pb.ConfigureParticipantResponse, error) {
 	ledgers, err := s.groups.SelectLedgers(request.Ledgers)
-	if err := apierror.GetFirst(validateConfiguration(access.GetCaller(ctx), request), err); err != nil {
+	_, exclusionError := s.groups.SelectLedgers(request.ExcludedLedgers)
+	if err := apierror.GetFirst(validateConfiguration(access.GetCaller(ctx), request), err, exclusionError); err != nil {
 		return nil, err
 	}
 	for _, ledger := range ledgers {
@@ -58,6 +59,9 @@ func (s *Service) ConfigureParticipant(
 		ledgers = ledgers[:ledgerCount]
 		change.LedgerCount = uint32(len(ledgers))
 	}
+	ledgers = slices.DeleteFunc(slices.Clone(ledgers), func(ledger *groupclient.Ledger) bool {
+		return slices.Contains(request.ExcludedLedgers, ledger.Number)
+	})
 	results := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.LedgerResult {
 		batch := wire.AppendLedgerCommand(wire.StartClientWrites(nil, headers[ledger], client.GetActor()), command)
 		settle := s.quotas.ChargeBatch(quota.GetUsage(ctx), batch, []quota.IDClass{quota.IDClassRequest})

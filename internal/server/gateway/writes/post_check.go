@@ -44,17 +44,24 @@ func (s *Service) CheckObligations(
 		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
 		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
 	}
+	response := &pb.WriteBatchResponse{Results: results}
+	if request.ResolvesIds {
+		response.ResolvedIds = make([]string, postCount)
+	}
 	errors := concurrent.MapItems(s.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
-		return checkPosts(ctx, ledger, &queries[ledger.Number-1], ledgerResults[ledger.Number-1])
+		query := &queries[ledger.Number-1]
+		query.ResolvesIds = request.ResolvesIds
+		return checkPosts(ctx, ledger, query, ledgerResults[ledger.Number-1], response.ResolvedIds)
 	})
 	if err := apierror.GetFirst(errors...); err != nil {
 		return nil, err
 	}
-	return &pb.WriteBatchResponse{Results: results}, nil
+	return response, nil
 }
 
-// checkPosts fills results, which has an element for each post of query.
-func checkPosts(ctx context.Context, l *groupclient.Ledger, query *pb.PostsQuery, results []*pb.WriteResult) *pb.Error {
+// checkPosts fills results, which has an element for each post of query, and resolvedIDs at their indexes. A ledger of
+// release 0.5.0 leaves those empty.
+func checkPosts(ctx context.Context, l *groupclient.Ledger, query *pb.PostsQuery, results []*pb.WriteResult, resolvedIDs []string) *pb.Error {
 	if len(results) == 0 {
 		return nil
 	}
@@ -70,6 +77,9 @@ func checkPosts(ctx context.Context, l *groupclient.Ledger, query *pb.PostsQuery
 		result := results[index]
 		result.Error, result.Duplicate, result.ObligationState = source.Error, source.Duplicate, source.ObligationState
 		result.Cursor, result.TimeMs = answer.Cursor, answer.TimeMs
+		if index < len(answer.ResolvedIds) {
+			resolvedIDs[result.Index] = answer.ResolvedIds[index]
+		}
 	}
 	return nil
 }

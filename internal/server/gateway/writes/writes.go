@@ -55,6 +55,9 @@ func (s *Service) Withdraw(ctx context.Context, request *pb.FundsRequest) (*pb.W
 func (s *Service) PostObligations(
 	ctx context.Context, request *pb.PostObligationsRequest,
 ) (*pb.WriteBatchResponse, error) {
+	if request.ResolvesIds {
+		return nil, pb.NewError(apierror.InvalidArgument, "resolves_ids is set, but only CheckObligations takes it")
+	}
 	writes := make([]*pb.Write, len(request.Obligations))
 	// executeBatch refuses a longer batch without reading it.
 	for index, obligation := range request.Obligations[:min(len(writes), contract.MaxBatchItems)] {

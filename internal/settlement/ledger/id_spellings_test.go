@@ -1,0 +1,60 @@
+package ledger_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestImportedDepositRepeatsEverySpellingOfItsID(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint8{machine.VersionIDSpellings - 1, machine.VersionIDSpellings} {
+		f, isNewRule := newFundedFixtureInVersion(t, version), version == machine.VersionIDSpellings
+		olga := f.asOperator("olga")
+		importDeposit := func(id string, amount int64) *pb.LedgerResult {
+			return olga.sendWrite(&pb.TransferCommand{RequestId: id, Payer: swap.Issuer, Payee: "bob", Amount: amount, IgnoresLeadingZeros: true})
+		}
+		olga.expectWrite(&pb.TransferCommand{RequestId: `="0901"`, Payer: swap.Issuer, Payee: "bob", Amount: 1}, codeSuccess)
+		importDeposit(`="AB"`, 1)
+		importDeposit("00902", 1)
+		for id, expected := range map[string]bool{"901": isNewRule, "AB": isNewRule, "902": true, "9020": false} {
+			if result := importDeposit(id, 1); result.Error != nil || result.Duplicate != expected {
+				t.Errorf("version=%d id=%q: result={%v}, expected duplicate=%t", version, id, result, expected)
+			}
+		}
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		if first, second := importDeposit("00903", 50).Approval.Id, importDeposit("903", 50).Approval.Id; (first == second) != isNewRule {
+			t.Errorf("version=%d: approval_ids=%s and %s, expected are_equal=%t", version, first, second, isNewRule)
+		}
+	}
+}
+
+func TestQueryResolvesTheSpellingOfEveryKindOfDebt(t *testing.T) {
+	t.Parallel()
+	f, longID := newFundedFixture(t), strings.Repeat("0", 30)+"1"
+	olga := f.asOperator("olga")
+	newPost := func(id string, amount int64) *pb.PostCommand {
+		return &pb.PostCommand{Debtor: "alice", Id: id, Creditor: "bob", Amount: amount}
+	}
+	deferred := newPost("003", 1)
+	deferred.ValueDate = 60_000
+	for _, post := range []*pb.PostCommand{newPost(longID, 1), newPost("002", 1), deferred, newPost(`="004"`, 1)} {
+		olga.expectWrite(post, codeSuccess)
+	}
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "002"})
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	olga.expectWrite(newPost("005", 50), codeApprovalPending)
+	f.asOperator("pavel").decideApproval(olga.expectWrite(newPost("006", 50), codeApprovalPending).Approval.Id, pb.ApprovalRejected, codeSuccess)
+	query := &pb.PostsQuery{ResolvesIds: true}
+	for _, id := range []string{"1", "2", "3", "4", "5", "6", "07", `="08"`} {
+		query.Posts = append(query.Posts, newPost(id, 9))
+	}
+	expected := []string{longID, "002", "003", `="004"`, "005", "006", "07", "08"}
+	if actual := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}).ResolvedIds; !slices.Equal(actual, expected) {
+		t.Errorf("resolved_ids=%q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,73 @@
+package lookalike
+
+import (
+	"cmp"
+	"strings"
+)
+
+// An import takes two IDs for the same if a spreadsheet can turn one into the other without losing a significant digit: they
+// differ in a number's leading zeros, or in a text formula such as ="007". See journal/decisions/id-spellings.md.
+
+// maxPaddedIDDigits exceeds the length of a bank's reference.
+const maxPaddedIDDigits = 40
+
+// UnwrapFormula returns the text that a spreadsheet shows for id.
+func UnwrapFormula(id string) string {
+	if len(id) > len(`=""`) && strings.HasPrefix(id, `="`) && strings.HasSuffix(id, `"`) {
+		return id[2 : len(id)-1]
+	}
+	return id
+}
+
+func isNumber(id string) bool { return id != "" && strings.Trim(id, "0123456789") == "" }
+
+// HasOtherSpellings reports whether id is a number or a text formula.
+func HasOtherSpellings(id string) bool { return isNumber(id) || UnwrapFormula(id) != id }
+
+// GetShortestSpelling is equal for the IDs that are the same.
+func GetShortestSpelling(id string) string {
+	if id = UnwrapFormula(id); isNumber(id) {
+		return cmp.Or(strings.TrimLeft(id, "0"), "0")
+	}
+	return id
+}
+
+// FindPadding returns the first spelling of a number, itself and then by length, for which isUsed is true.
+// A ledger's rules depend on that order.
+func FindPadding(id string, isUsed func(spelling string) bool) (_ string, isFound bool) {
+	if !isNumber(id) {
+		return id, false
+	}
+	if isUsed(id) {
+		return id, true
+	}
+	number := GetShortestSpelling(id)
+	padded := strings.Repeat("0", max(maxPaddedIDDigits-len(number), 0)) + number
+	for length := len(number); length <= maxPaddedIDDigits; length++ {
+		if spelling := padded[len(padded)-length:]; spelling != id && isUsed(spelling) {
+			return spelling, true
+		}
+	}
+	return id, false
+}
+
+// FindSpelling returns the first spelling of id for which isUsed is true, or else the one under which to store it.
+func FindSpelling(id string, isUsed func(spelling string) bool) (_ string, isFound bool) {
+	if isUsed(id) {
+		return id, true
+	}
+	text := UnwrapFormula(id)
+	var found string
+	isUsedInAnyForm := func(plain string) bool {
+		for _, found = range []string{plain, `="` + plain + `"`} {
+			if found != id && isUsed(found) {
+				return true
+			}
+		}
+		return false
+	}
+	if _, isFound := FindPadding(text, isUsedInAnyForm); isFound || !isNumber(text) && isUsedInAnyForm(text) {
+		return found, true
+	}
+	return text, false
+}
