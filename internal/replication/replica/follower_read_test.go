@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -17,6 +20,8 @@ type observedMachine struct {
 	machine.StateMachine
 	queryCount             atomic.Int64
 	queryDelay, applyDelay atomic.Int64
+	// queriedFile, unless it is nil, is read by each continuation.
+	queriedFile atomic.Pointer[vfs.File]
 }
 
 func (m *observedMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
@@ -29,6 +34,9 @@ func (m *observedMachine) Query(request machine.Request) machine.Continuation {
 	continuation := m.StateMachine.Query(request)
 	return func(history machine.HistoryReader) ([]byte, error) {
 		time.Sleep(time.Duration(m.queryDelay.Load()))
+		if file := m.queriedFile.Load(); file != nil {
+			_, _ = (*file).ReadAt(make([]byte, 1), 0)
+		}
 		return continuation(history)
 	}
 }
@@ -103,10 +111,24 @@ func TestSlowQueryStaysOnItsFollower(t *testing.T) {
 	}
 }
 
+// hangQueries makes each query of the follower read a file whose reads return only at the end of the test.
+func (g *observedGroup) hangQueries() {
+	hanging := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			<-g.t.Context().Done()
+		}
+		return nil
+	}))
+	file, err := g.follower.node.reads.WrapFileSystem(hanging).Create("file", vfs.WriteCategoryUnspecified)
+	requireNoError(g.t, err)
+	getObserved(g.follower).queriedFile.Store(&file)
+}
+
 func TestFailedFollowerCostsOnlyTime(t *testing.T) {
 	for name, fail := range map[string]func(g *observedGroup){
 		"killed":              func(g *observedGroup) { g.killMember(g.follower) },
 		"cut off from reader": func(g *observedGroup) { g.links[g.follower].isCut.Store(true) },
+		"hung read":           (*observedGroup).hangQueries,
 		"far behind":          func(g *observedGroup) { getObserved(g.follower).applyDelay.Store(int64(2 * memberTimeout)) },
 	} {
 		t.Run(name, func(t *testing.T) {

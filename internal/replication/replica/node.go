@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -32,6 +33,7 @@ type Node struct {
 	store     *storage.Store
 	metrics   *metrics
 	stages    stageMeters
+	reads     disk.ReadMonitor
 	startedAt time.Time
 	// machineStart is the reading of the machine's clocks at startedAt.
 	machineStart machineClocks
@@ -113,6 +115,7 @@ func Start(config Config) (*Node, error) {
 		snapshotDue:       make(chan struct{}, 1),
 		newGapChecks:      newQueue[*gapCheck](),
 	}
+	n.config.FS = n.reads.WrapFileSystem(config.FS)
 	if err := n.loadPermit(); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,8 @@ const (
 	followerBarrierTimeout = memberTimeout * 3 / 4
 	// queryHeartbeatInterval separates the empty chunks by which a client tells a slow query from a paused follower.
 	queryHeartbeatInterval = memberTimeout / 4
+	// stalledReadTimeout is the duration of one read of a file after which a follower counts as paused.
+	stalledReadTimeout = memberTimeout / 2
 )
 
 // GetReadPosition implements the group service.
@@ -64,12 +66,16 @@ func (n *Node) passFollowerBarrier(ctx context.Context) error {
 	}
 }
 
-// startQueryHeartbeats sends empty chunks on stream until the caller calls stop, which it may repeat.
-func startQueryHeartbeats(ctx context.Context, stream pb.GroupService_QueryServer) (stop func()) {
+// startQueryHeartbeats sends empty chunks on stream until the caller calls stop, which it may repeat. It sends
+// none while any read of the replica hangs, because the query may wait for that read or for the slot of its query.
+func (n *Node) startQueryHeartbeats(ctx context.Context, stream pb.GroupService_QueryServer) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		for wait.SleepUnlessDone(ctx, queryHeartbeatInterval) && stream.Send(&pb.GroupChunk{}) == nil {
+		for wait.SleepUnlessDone(ctx, queryHeartbeatInterval) {
+			if !n.reads.HasStalledRead(stalledReadTimeout) && stream.Send(&pb.GroupChunk{}) != nil {
+				return
+			}
 		}
 	})
 	return func() {

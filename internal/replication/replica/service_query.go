@@ -34,7 +34,7 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		}
 		n, stopHeartbeats := s.node, func() {}
 		if query.GetOnFollower() {
-			stopHeartbeats = startQueryHeartbeats(ctx, stream)
+			stopHeartbeats = n.startQueryHeartbeats(ctx, stream)
 			defer stopHeartbeats()
 		}
 		if err := n.admitQuery(ctx, query); err != nil {
