@@ -144,7 +144,7 @@ func (m *member) sendSnapshotToArchive() {
 
 // pollArchiveCopy is the counterpart of replica.Node.runRebuild. It returns false once the member has caught up.
 func (m *member) pollArchiveCopy() bool {
-	if last, isReplaceable := m.core.GetReplaceableLog(); isReplaceable {
+	if last, isNeeded := m.core.GetArchiveQuery(); isNeeded {
 		m.callArchive(func(reply func(func())) {
 			var parts []*pb.ArchiveCopyPart
 			m.world.requireNoError(m.world.archive.archive.SendCopy(m.group.name, last, func(part *pb.ArchiveCopyPart) error {

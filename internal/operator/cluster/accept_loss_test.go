@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
 )
@@ -35,7 +36,8 @@ type awaitedHostFixture struct {
 	// lostDeposit is the result of the second deposit.
 	lostDeposit *pb.WriteResult
 	// lostCursor is that of its event.
-	lostCursor uint64
+	lostCursor  uint64
+	killArchive func()
 }
 
 func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture {
@@ -55,7 +57,7 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 	}
 	_, err := cluster.Initialize(f.directory, deployment, settings)
 	require.NoError(t, err)
-	f.startHost("5")
+	f.killArchive = f.startHost("5")
 	killFirst, killSecond, killThird := f.startHost("1"), f.startHost("2"), f.startHost("3")
 	f.access, f.api = connectWhenReady(ctx, t, f.directory)
 	depositOnFirstLedger(t, f.api, "first")
@@ -214,6 +216,25 @@ func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
 		t.Errorf("evidence=%q, expected no write at risk", evidence)
 	}
 	require.NoError(t, dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})))
+	require.NoError(t, f.access.WaitUntilReady(f.ctx, firstLedgerIDs[:2]...))
+	f.expectSecondDeposit()
+}
+
+func TestDecisionAwaitsASilentArchiveThatAloneKnowsTheWrites(t *testing.T) {
+	t.Parallel()
+	f := createAwaitedHostFixture(t, true)
+	f.killArchive()
+	removeMemoryFiles(f.access.Config)
+	for _, member := range f.access.Config.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, member.ID.String(), witness.FileName)))
+	}
+	f.startHost("1")
+	f.startHost("2")
+	f.waitForReason("may hold the only copy")
+	acceptLoss := func() error { return dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})) }
+	requireErrorContaining(t, acceptLoss(), "the log archive may hold the data")
+	f.startHost("5")
+	clustertest.WaitUntil(t, acceptLoss)
 	require.NoError(t, f.access.WaitUntilReady(f.ctx, firstLedgerIDs[:2]...))
 	f.expectSecondDeposit()
 }

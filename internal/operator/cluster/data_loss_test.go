@@ -198,6 +198,9 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	killThirdHost()
 	require.NoError(t, errors.Join(access.ReplaceNodes(ctx, firstLedgerIDs[2:], network+"4"),
 		os.RemoveAll(filepath.Join(deployment.DataDirectory, firstLedgerIDs[2].String()))))
+	// The archive was on one of those hosts, and no loss is accepted while it is silent.
+	require.NoError(t, errors.Join(access.ReplaceNodes(ctx, []config.NodeID{firstArchiveID}, network+"4"),
+		os.RemoveAll(filepath.Join(deployment.DataDirectory, firstArchiveID.String()))))
 	startHost(t, directory, network+"4")
 	clustertest.WaitUntil(t, func() error {
 		return dropResult(access.AcceptLoss(ctx, []string{"ledger-1"}, []string{network + "2"}))

@@ -46,8 +46,8 @@ type rebuildState struct {
 
 // getRebuildObstacle returns why a loss of data is not final yet, or nil. The caller holds coreMutex.
 func (n *Node) getRebuildObstacle() error {
-	switch _, isReplaceable := n.core.GetReplaceableLog(); {
-	case n.archive == nil || !isReplaceable || n.rebuild.isExhausted:
+	switch _, isNeeded := n.core.GetArchiveQuery(); {
+	case n.archive == nil || !isNeeded || n.rebuild.isExhausted:
 		return nil
 	case n.rebuild.failure != nil:
 		return fmt.Errorf("the log archive may hold the data, but sends no copy; start or replace it: %w", n.rebuild.failure)
@@ -66,18 +66,19 @@ func convertRebuildObstacle(obstacle error) error {
 
 // addRebuildStatus reports no loss that the archive may be about to repair. The caller holds coreMutex.
 func (n *Node) addRebuildStatus(replicaStatus *pb.MemberStatus) {
+	_, isReplaceable := n.core.GetReplaceableLog()
 	switch obstacle := n.getRebuildObstacle(); {
-	case errors.Is(obstacle, errRebuilding):
+	case errors.Is(obstacle, errRebuilding) && isReplaceable:
 		replicaStatus.DataLoss, replicaStatus.AwaitedWrites, replicaStatus.IsRebuilding = "", nil, true
-	case obstacle != nil && replicaStatus.DataLoss != "":
+	case obstacle != nil && !errors.Is(obstacle, errRebuilding) && replicaStatus.DataLoss != "":
 		replicaStatus.DataLoss += "; " + obstacle.Error()
 	}
 }
 
-func (n *Node) getReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool) {
+func (n *Node) getArchiveQuery() (last *pb.ArchivePosition, isNeeded bool) {
 	n.coreMutex.Lock()
 	defer n.coreMutex.Unlock()
-	return n.core.GetReplaceableLog()
+	return n.core.GetArchiveQuery()
 }
 
 func (n *Node) setRebuildState(state rebuildState) {
@@ -89,8 +90,8 @@ func (n *Node) setRebuildState(state rebuildState) {
 // runRebuild asks the archive for a copy whenever the survey shows a loss, until the replica has caught up.
 func (n *Node) runRebuild() {
 	for interval := lossPollInterval; !n.isCaughtUp.Load() && wait.SleepUnlessDone(n.ctx, interval); {
-		last, isReplaceable := n.getReplaceableLog()
-		if interval = lossPollInterval; !isReplaceable {
+		last, isNeeded := n.getArchiveQuery()
+		if interval = lossPollInterval; !isNeeded {
 			n.setRebuildState(rebuildState{})
 			continue
 		}
@@ -102,7 +103,7 @@ func (n *Node) runRebuild() {
 			if isLoaded && n.core.AcceptsArchiveCopy(header) {
 				n.cancel(ErrRebuilt)
 			}
-			if err != nil && isReplaceable && n.rebuild.failure == nil && !n.awaitsBootstrap() {
+			if err != nil && n.rebuild.failure == nil && !n.awaitsBootstrap() {
 				n.config.Logger.Error("cannot load the log archive's copy", "error", err)
 			}
 			n.rebuild = rebuildState{isExhausted: err == nil && !isLoaded, failure: err}

@@ -33,14 +33,27 @@ func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool
 	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.HasLog() || lacksCommit
 }
 
+// GetArchiveQuery is GetReplaceableLog, but also asks while the replica awaits writes of which no witness has told.
+// The archive may be the only one that knows them, so the operator must not decide before it has answered.
+func (c *Core) GetArchiveQuery() (last *pb.ArchivePosition, isNeeded bool) {
+	if last, isReplaceable := c.GetReplaceableLog(); isReplaceable {
+		return last, true
+	}
+	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.fence.isLifted && !c.loss.isAccepted && c.getAwaitedWrites() != nil
+}
+
 // AcceptsArchiveCopy reports whether the copy of header may replace the replica's log. If the group has continued
 // without a commit of the copy, it may unless a client has written since. The operator must still accept that loss.
 func (c *Core) AcceptsArchiveCopy(header *pb.ArchiveCopyPart_Header) bool {
 	last, isReplaceable := c.GetReplaceableLog()
-	if !isReplaceable || last.Term != 0 || !c.HasLog() {
-		return isReplaceable
-	}
 	committed := header.GetCommitted()
+	if !isReplaceable {
+		_, isNeeded := c.GetArchiveQuery()
+		return isNeeded && !c.last.coversLog(logPosition{term: committed.GetTerm(), index: committed.GetIndex()})
+	}
+	if last.Term != 0 || !c.HasLog() {
+		return true
+	}
 	return c.lacksArchivedCommit(committed) && !hasLaterLossEpoch(c.last.term, committed.GetTerm()) && !c.mayHaveClientWriteAfter(header)
 }
 
