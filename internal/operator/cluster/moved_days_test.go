@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 var movedDates = []string{"2026-03-02", "2026-03-03"}
@@ -40,6 +43,35 @@ func TestMovedDaysInABucketStayReadableAlsoAfterARestore(t *testing.T) {
 	newLocation := location
 	newLocation.Address += "-restored"
 	checkMovedDays(t, location, newLocation)
+}
+
+func TestKnownIssueMovedDaySurvivesTheLossOfItsLocation(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "replica_count=1")
+	api, location := started.NewOperatorClient(), objectstore.Location{Address: t.TempDir()}
+	closeMovedDates(t, api)
+	moveDays(t, started, location)
+	requireNoError(t, os.RemoveAll(filepath.Join(location.Address, "days")))
+	knownissue.ExpectFailure(t, "has moved to the backup, and cannot be read", dropResult(readMovedStatement(t, api)))
+}
+
+func closeMovedDates(t *testing.T, api *client.Client) {
+	for _, date := range movedDates {
+		deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: date, Amount: 5}
+		requireNoError(t, dropResult(api.Deposit(t.Context(), deposit)))
+		requireNoError(t, dropResult(api.CloseDayAndWait(t.Context(), &pb.CloseDayRequest{Date: date})))
+	}
+}
+
+func moveDays(t *testing.T, started *clustertest.Cluster, location objectstore.Location) {
+	settings := config.Backup{Location: location, Interval: time.Second, Retention: time.Hour, MoveDaysAfter: time.Millisecond}
+	requireNoError(t, recovery.EnableBackup(t.Context(), started.Access, settings))
+	clustertest.WaitUntil(t, func() error {
+		if bounds := recovery.ListMovedDayBounds(t.Context(), started.Access); len(bounds) < 4 {
+			return fmt.Errorf("moved days=%v, expected two of each ledger", bounds)
+		}
+		return nil
+	})
 }
 
 func listDayRecords(t *testing.T, location objectstore.Location) (objectstore.Store, []string) {
@@ -83,11 +115,7 @@ func checkMovedDays(t *testing.T, location, newLocation objectstore.Location) {
 	profile := []string{"ledger_count=2", "finder_count=0", "replica_count=1"}
 	original := clustertest.Start(t, profile...)
 	api := original.NewOperatorClient()
-	for _, date := range movedDates {
-		deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: date, Amount: 5}
-		requireNoError(t, dropResult(api.Deposit(t.Context(), deposit)))
-		requireNoError(t, dropResult(api.CloseDayAndWait(t.Context(), &pb.CloseDayRequest{Date: date})))
-	}
+	closeMovedDates(t, api)
 	expected, err := readMovedStatement(t, api)
 	requireNoError(t, err)
 	requireStatement := func(api *client.Client) {
@@ -98,14 +126,7 @@ func checkMovedDays(t *testing.T, location, newLocation objectstore.Location) {
 		requireNoError(t, dropResult(days.VerifyDays(t.Context(), api.ReadArchive, movedDates)))
 	}
 
-	settings := config.Backup{Location: location, Interval: time.Second, Retention: time.Hour, MoveDaysAfter: time.Millisecond}
-	requireNoError(t, recovery.EnableBackup(t.Context(), original.Access, settings))
-	clustertest.WaitUntil(t, func() error {
-		if bounds := recovery.ListMovedDayBounds(t.Context(), original.Access); len(bounds) < 4 {
-			return fmt.Errorf("moved days=%v, expected two of each ledger", bounds)
-		}
-		return nil
-	})
+	moveDays(t, original, location)
 	requireStatement(api)
 	waitForCut(t, original.Access)
 	source := recovery.Source{Location: location, KeyFile: recovery.GetKeyFile(original.Access)}

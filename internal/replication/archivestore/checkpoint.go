@@ -68,6 +68,13 @@ func (c *Checkpoint) Close() {
 // GetCatalog returns the state at the position, which the caller must not modify.
 func (c *Checkpoint) GetCatalog() *pb.StoredArchiveCatalog { return c.catalog }
 
+// getHeader returns a copy of the header of a segment that a chain of the checkpoint needs.
+func (c *Checkpoint) getHeader(sequence uint64) *pb.StoredArchiveHeader {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return proto.CloneOf(c.store.segments[sequence-c.store.segments[0].header.Sequence].header)
+}
+
 // OpenSegment implements Source.
 func (c *Checkpoint) OpenSegment(sequence uint64) (io.ReadCloser, error) {
 	if sequence < c.Segments[0].Sequence || sequence > c.lastSequence {
@@ -92,6 +99,6 @@ func (s *Store) OpenCopy(group string) (*Copy, error) {
 		checkpoint.Close()
 		return nil, fmt.Errorf("group=%s: %w", group, ErrNoCopy)
 	}
-	groupCopy.release, groupCopy.reportDamage = checkpoint.Close, s.ReportDamage
+	groupCopy.checkpoint = checkpoint
 	return groupCopy, nil
 }

@@ -33,8 +33,8 @@ type Copy struct {
 	origin       *pb.StoredChainOrigin
 	appendCount  uint64
 	lastSequence uint64
-	release      func()
-	reportDamage func(sequence uint64) error
+	// checkpoint is nil unless the copy is of an open store.
+	checkpoint *Checkpoint
 }
 
 // FindCopy returns the latest complete chain of group, or nil. catalog is the state at the end of segment lastSequence.
@@ -49,20 +49,23 @@ func newCopy(source Source, origin *pb.StoredChainOrigin, chain *pb.StoredChain,
 	return &Copy{
 		Group: origin.Group, Tail: getTail(chain), Committed: DecodePosition(chain.Committed), SnapshotIndex: origin.Index,
 		LastAppendTime: time.UnixMilli(chain.AppendTimeMs), IsImported: getLastIndex(chain) <= chain.ImportedIndex,
-		source: source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence, release: func() {},
-		reportDamage: func(uint64) error { return nil },
+		source: source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence,
 	}
 }
 
 // Close lets the store remove the files.
-func (c *Copy) Close() { c.release() }
+func (c *Copy) Close() {
+	if c.checkpoint != nil {
+		c.checkpoint.Close()
+	}
+}
 
 // OpenSnapshot returns a stream for storage.Store.ImportSnapshot, which verifies it. SnapshotIndex must not be 0.
 func (c *Copy) OpenSnapshot() (io.ReadCloser, error) { return c.source.OpenSnapshot(c.origin) }
 
 // ReadEntries verifies the hash chain, and passes the entries after afterIndex to visit in batches, which it may keep.
 // They include the uncommitted ones, and none that was replaced. afterIndex must be at least SnapshotIndex.
-// It skips corrupt records, because the hash chain shows whether one of them was the group's.
+// In an open store it skips corrupt records, because the hash chain shows whether one of them was the group's.
 func (c *Copy) ReadEntries(afterIndex uint64, visit func(entries []*raftpb.Entry) error) error {
 	if afterIndex < c.SnapshotIndex {
 		return fmt.Errorf("read entries of group=%s: after_index=%d, expected at least %d", c.Group, afterIndex, c.SnapshotIndex)
@@ -118,26 +121,26 @@ type chainReader struct {
 
 // readSegment reports damage to the store, on which other groups' copies depend too.
 func (r *chainReader) readSegment(sequence uint64) error {
-	isOpened := false
-	err := scanSegment(r.source, sequence, func(segment *segmentReader) error {
-		isOpened = true
+	var segment *segmentReader
+	err := scanSegment(r.source, sequence, func(opened *segmentReader) error {
+		segment = opened
 		r.selectChain(findGroup(segment.header.Catalog, r.Group).GetChain())
-		err := segment.readRecords(r.readRecord)
-		if !segment.isAtDamage {
-			return err
-		}
-		content, err := readWholeSegment(r.source, sequence)
-		if err := errors.Join(err, r.reportDamage(sequence)); err != nil {
-			return err
-		}
-		for segment.isAtDamage {
-			segment.skipDamage(content)
-			err = segment.readRecords(r.readRecord)
-		}
-		return err
+		return segment.readRecords(r.readRecord)
 	})
-	if !isOpened && errors.Is(err, disk.ErrCorrupt) {
-		return errors.Join(err, r.reportDamage(sequence))
+	if r.checkpoint == nil || !errors.Is(err, disk.ErrCorrupt) || segment != nil && !segment.isAtDamage {
+		return err
+	}
+	if segment == nil {
+		segment = newDamagedHeaderReader(r.checkpoint.getHeader(sequence))
+		r.selectChain(findGroup(segment.header.Catalog, r.Group).GetChain())
+	}
+	content, err := readWholeSegment(r.source, sequence)
+	if err := errors.Join(err, r.checkpoint.store.ReportDamage(sequence)); err != nil {
+		return err
+	}
+	for segment.isAtDamage {
+		segment.skipDamage(content)
+		err = segment.readRecords(r.readRecord)
 	}
 	return err
 }

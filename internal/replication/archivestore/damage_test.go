@@ -67,6 +67,19 @@ func TestDamagedRecordFailsOnlyTheCopyOfItsGroup(t *testing.T) {
 	}
 }
 
+func TestDamagedHeaderFailsNoCopy(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewMem()
+	store := openStore(t, fileSystem, "a")
+	headerSize := len(readFirstSegment(t, fileSystem))
+	appendBatches(t, store, "a", 1)
+	for offset := range headerSize {
+		flipBitOfFirstSegment(t, fileSystem, offset)
+		requireCopy(t, store, "a", 0, 5)
+		flipBitOfFirstSegment(t, fileSystem, offset)
+	}
+}
+
 func TestRepeatedReportOfDamageAsksForOneSnapshot(t *testing.T) {
 	t.Parallel()
 	store := openStore(t, vfs.NewMem(), "a")

@@ -54,8 +54,17 @@ func newSegmentReader(source io.Reader, sequence uint64) (*segmentReader, error)
 	if reader.header.Sequence != sequence || reader.header.Catalog == nil {
 		return nil, disk.NewCorruptionError("segment has sequence=%d, expected %d", reader.header.Sequence, sequence)
 	}
-	reader.offset = int64(len(segmentFormat.EncodeHeader()) + disk.FrameOverhead + reader.header.SizeVT())
+	reader.offset = getHeaderSize(reader.header)
 	return reader, nil
+}
+
+func getHeaderSize(header *pb.StoredArchiveHeader) int64 {
+	return int64(len(segmentFormat.EncodeHeader()) + disk.FrameOverhead + header.SizeVT())
+}
+
+// newDamagedHeaderReader returns a reader whose skipDamage moves to the first write after header.
+func newDamagedHeaderReader(header *pb.StoredArchiveHeader) *segmentReader {
+	return &segmentReader{header: header, source: bufio.NewReader(nil), offset: getHeaderSize(header) - 1, isAtDamage: true}
 }
 
 // readRecords calls visit for each record, until the end of the segment or an error.

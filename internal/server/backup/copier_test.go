@@ -12,11 +12,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func (f *fixture) deleteFirstChunk() {
+func (f *fixture) getFirstChunkPath() string {
 	paths, err := filepath.Glob(filepath.Join(f.directory, "chunks", "*"))
 	require.NoError(f, err)
-	require.NoError(f, os.Remove(paths[0]))
+	return paths[0]
 }
+
+func (f *fixture) deleteFirstChunk() { require.NoError(f, os.Remove(f.getFirstChunkPath())) }
 
 func TestNextCopyStoresADeletedChunkAgain(t *testing.T) {
 	f := newFixture(t, 1)

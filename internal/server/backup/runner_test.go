@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -105,6 +108,20 @@ func TestStatusReportsADeletedChunkAndHasItStoredAgain(t *testing.T) {
 	}
 	f.waitForCut(runner, isComplete)
 	f.requireState(time.Time{}, 10, 10)
+}
+
+func TestKnownIssueStatusNoticesADamagedChunk(t *testing.T) {
+	f := newFixture(t, 1)
+	f.claimLocation()
+	runner := f.newRunner()
+	f.startRunner(runner)
+	f.waitForCut(runner, func(status *pb.BackupStatus) bool { return status.Problem == "" })
+	require.NoError(t, os.WriteFile(f.getFirstChunkPath(), []byte("damage"), 0o600))
+	var failure error
+	if _, err := f.readLastIndexes(time.Time{}); err != nil && runner.CheckStatus(t.Context(), true).Problem == "" {
+		failure = fmt.Errorf("the status has no problem, but a restore fails: %w", err)
+	}
+	knownissue.ExpectFailure(t, "the status has no problem", failure)
 }
 
 func TestDayStoreServesBeforeTheFirstCopy(t *testing.T) {

@@ -57,7 +57,7 @@ func (c *Core) AcceptsArchiveCopy(header *pb.ArchiveCopyPart_Header) bool {
 	return c.lacksArchivedCommit(committed) && !hasLaterLossEpoch(c.last.term, committed.GetTerm()) && !c.mayHaveClientWriteAfter(header)
 }
 
-// mayHaveClientWriteAfter reads the entries with a later term or time than the copy of header.
+// mayHaveClientWriteAfter reads the entries with a later term, index or time than the copy of header.
 func (c *Core) mayHaveClientWriteAfter(header *pb.ArchiveCopyPart_Header) bool {
 	isFromClient := func(request *pb.LoggedRequest) bool {
 		return machine.Role(request.Caller) == machine.RoleGateway || machine.Role(request.Caller) == machine.RoleAdmin
@@ -71,7 +71,7 @@ func (c *Core) mayHaveClientWriteAfter(header *pb.ArchiveCopyPart_Header) bool {
 		if timeMS == 0 {
 			continue
 		}
-		if entry.GetTerm() <= header.GetLast().GetTerm() && timeMS <= header.GetLastAppendTimeMs() {
+		if entry.GetTerm() <= header.GetLast().GetTerm() && index <= header.GetLast().GetIndex() && timeMS <= header.GetLastAppendTimeMs() {
 			break
 		}
 		if logEntry, err := decodeEntry(entry.GetData()); err != nil || slices.ContainsFunc(logEntry.Requests, isFromClient) {
