@@ -81,9 +81,21 @@ func (a *Access) acceptGroupLoss(ctx context.Context, group config.NodeID, absen
 			memberIDs = append(memberIDs, uint64(id.Member))
 		}
 	}
+	if a.sharesMachineWithArchive(group, absentIDs) {
+		ctx = replica.WithAbsentArchive(ctx)
+	}
 	client := a.NewGroupClient(group.Role, group.Group)
 	defer client.Close()
 	return client.AcceptDataLoss(ctx, memberIDs...)
+}
+
+// sharesMachineWithArchive reports whether one of ids is on the separate machine of the log archive of group.
+func (a *Access) sharesMachineWithArchive(group config.NodeID, ids []config.NodeID) bool {
+	archiveID, _ := a.Config.Settings.GetArchiveID(group)
+	archive, err := a.Config.GetNode(archiveID)
+	return err == nil && !a.IsLocal() && slices.ContainsFunc(a.Config.Nodes, func(node config.Node) bool {
+		return node.GetHost() == archive.GetHost() && slices.Contains(ids, node.ID)
+	})
 }
 
 func getGroupID(id config.NodeID) config.NodeID { return config.NodeID{Role: id.Role, Group: id.Group} }

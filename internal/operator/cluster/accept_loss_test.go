@@ -239,6 +239,27 @@ func TestDecisionAwaitsASilentArchiveThatAloneKnowsTheWrites(t *testing.T) {
 	f.expectSecondDeposit()
 }
 
+func TestDecisionCoversTheArchiveOnTheAbsentHost(t *testing.T) {
+	t.Parallel()
+	longtest.AcquireClusterSlot(t)
+	network, directory := reserveLoopbackNetwork(t), t.TempDir()
+	deployment := createDeployment(network+"1", network+"2", network+"3")
+	deployment.DataDirectory, deployment.ArchiveHosts = t.TempDir(), []string{network + "3"}
+	require.NoError(t, dropResult(cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1", "gateway_count=3"})))
+	killFirst, killSecond, killThird := startHost(t, directory, network+"1"), startHost(t, directory, network+"2"), startHost(t, directory, network+"3")
+	ctx := newWaitContext(t)
+	access, api := connectWhenReady(ctx, t, directory)
+	killThird()
+	// Both other hosts then have every commit.
+	depositOnFirstLedger(t, api, "first")
+	killFirst()
+	killSecond()
+	removeMemoryFiles(access.Config)
+	startHost(t, directory, network+"1")
+	startHost(t, directory, network+"2")
+	clustertest.WaitUntil(t, func() error { return dropResult(access.AcceptLoss(ctx, []string{"ledger-1"}, []string{network + "3"})) })
+}
+
 func (f *awaitedHostFixture) expectSecondDeposit() {
 	f.t.Helper()
 	if _, requestID, err := f.followDeposits(0, 2); err != nil || requestID != "second" {

@@ -29,6 +29,15 @@ const (
 // ErrNoLoss refuses an acceptance in a group that needs none.
 var ErrNoLoss = errors.New("no replica reports a loss of data or awaits an absent replica")
 
+// absentArchiveHeader is present in an acceptance that follows WithAbsentArchive.
+const absentArchiveHeader = "cervane-absent-archive"
+
+// WithAbsentArchive returns a context for Client.AcceptDataLoss in which the operator has given up the log archive's
+// machine too. The replicas then await the archive only if they know of a commit that they lack.
+func WithAbsentArchive(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, absentArchiveHeader, "true")
+}
+
 // AcceptDataLoss lets a group that is fenced because it has lost data, or because it awaits one of absentIDs, continue
 // from the most complete log of the other replicas. It returns the evidence of the loss. It needs machine.RoleAdmin, and
 // an answer from every replica but those of absentIDs, which must be a silent minority.

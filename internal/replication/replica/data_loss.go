@@ -69,7 +69,10 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 		var marker *pb.WitnessReport
 		var obstacleErr, refusalErr error
 		n.driveCore(func(now core.Instant) {
-			if obstacleErr = n.getRebuildObstacle(); obstacleErr != nil {
+			if _, isReplaceable := n.core.GetReplaceableLog(); isReplaceable || len(headers.Get(absentArchiveHeader)) == 0 {
+				obstacleErr = n.getRebuildObstacle()
+			}
+			if obstacleErr != nil {
 				return
 			}
 			var isAccepted bool
