@@ -16,7 +16,8 @@ A gateway that reaches everything then keeps the lease. If a group is down for a
 
 **A silent ledger costs one timeout.** `joblease.Reader` then fails at once, and probes it in the background.
 
-**A close's state outlasts its errors:** the last debt that counts, the rounds, and the minute without progress. A gateway that has had no turn for 15 s starts that minute anew, so it cannot end a close on which another makes progress.
+**A close's state outlasts its errors:** the last debt that counts, the rounds, and the minute without progress. At most 15 s between a gateway's turns count toward that minute, so one turn cannot end a close on which another gateway makes progress.
+Starting the minute anew after such a gap was tried first: with three gateways and no shard, one of two closes had no cut-off after 150 s.
 
 ## Options
 

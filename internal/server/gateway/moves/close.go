@@ -20,7 +20,7 @@ const (
 	maxCloseStall = time.Minute
 	// maxCloseWait is how long a close without a move to make waits for the funds of open legs.
 	maxCloseWait = 3 * time.Second
-	// A gateway that has had no round for maxRoundGap counts those times anew, because another may have made progress.
+	// Only maxRoundGap of the time between a gateway's turns counts as idle, because another may have made progress.
 	maxRoundGap = 15 * time.Second
 )
 
@@ -102,9 +102,7 @@ func (s *Service) getCloseMover(date uint32, ledgers []*groupclient.Ledger, summ
 func (m *closeMover) runRounds(
 	ctx context.Context, ledgers []*groupclient.Ledger, payDebts func([]uint32) *pb.Error,
 ) (isFinished, isImpeded bool, _ *pb.Error) {
-	if time.Since(m.attemptedAt) > maxRoundGap {
-		m.idleSince = time.Time{}
-	}
+	m.discountGap(time.Now())
 	for ctx.Err() == nil {
 		unanswered := m.listUnanswered()
 		book, errs := m.service.readJobBook(ctx, ledgers, func(ledger uint32) *pb.LiquidityQuery {
@@ -142,6 +140,14 @@ func (m *closeMover) runRounds(
 		}
 	}
 	return false, false, nil
+}
+
+// discountGap starts a turn at now.
+func (m *closeMover) discountGap(now time.Time) {
+	if !m.idleSince.IsZero() {
+		m.idleSince = m.idleSince.Add(max(now.Sub(m.attemptedAt)-maxRoundGap, 0))
+	}
+	m.attemptedAt = now
 }
 
 // planRound returns the next swaps, and for how long the close continues while none settles.
