@@ -3,11 +3,14 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -59,12 +62,22 @@ func (j *importJob) loadDeposits(options dayfile.ReadOptions, addsMembers bool) 
 	if err != nil {
 		return nil, err
 	}
+	findLookalikes := sync.OnceValue(func() map[string]string { return reader.FindLookalikes(maps.Keys(members)) })
 	for _, deposit := range book.Obligations {
-		if !members[deposit.Creditor] && !addsMembers {
-			j.summary.addError(&dayfile.RowError{
-				File: j.path, Row: deposit.Row, Column: "participant", Value: deposit.Creditor,
-				Cause: errors.New("is no member; correct the name, or pass --add-members"),
-			})
+		if members[deposit.Creditor] {
+			continue
+		}
+		// A ledger would store the gateway's rejection of a name, and so refuse the corrected row.
+		var cause error
+		if member := findLookalikes()[deposit.Creditor]; member != "" {
+			cause = fmt.Errorf("is no member, but a look-alike of the member %+q; use the member's exact name", member)
+		} else if !addsMembers {
+			cause = errors.New("is no member; correct the name, or pass --add-members")
+		} else if err := lookalike.ValidateNewName("participant", deposit.Creditor); err != nil {
+			cause = errors.New(err.Message)
+		}
+		if cause != nil {
+			j.summary.addError(&dayfile.RowError{File: j.path, Row: deposit.Row, Column: "participant", Value: deposit.Creditor, Cause: cause})
 		}
 	}
 	return j.summarizeBook(book), nil

@@ -134,9 +134,12 @@ func explainColumnError(err error, commandWords []string) error {
 	currencyIndex := slices.IndexFunc(unresolved.Columns, func(column dayfile.UnknownColumn) bool {
 		return column.IsCurrency
 	})
-	dateIndex := slices.IndexFunc(unresolved.Columns, func(column dayfile.UnknownColumn) bool {
-		return column.IsValueDate && unresolved.NeedsValueDate
-	})
+	isValueDate := func(column dayfile.UnknownColumn) bool { return column.IsValueDate && unresolved.NeedsValueDate }
+	dateIndex := slices.IndexFunc(unresolved.Columns, isValueDate)
+	if slices.ContainsFunc(unresolved.Columns[dateIndex+1:], isValueDate) {
+		// Only the user knows which of several columns it is.
+		dateIndex = -1
+	}
 	for index, column := range unresolved.Columns {
 		switch index {
 		case currencyIndex:
@@ -148,7 +151,8 @@ func explainColumnError(err error, commandWords []string) error {
 		}
 	}
 	if unresolved.NeedsValueDate && dateIndex < 0 {
-		commandWords = append(commandWords, "--due", dayfile.DueNow)
+		// An ignored column may hold due dates or payment terms in any form, so the command fails until the user decides.
+		commandWords = append(commandWords, "--due", "WHEN")
 	}
 	return fmt.Errorf("%w\nIf its choices are right, run this command; --save-mapping FILE stores them for --mapping FILE:\n  %s",
 		err, strings.Join(commandWords, " "))

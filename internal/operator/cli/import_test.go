@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,5 +81,46 @@ func TestFirstRejectionCountsAsAnAnswer(t *testing.T) {
 	if err != nil || len(unanswered) != 1 || answerCount != 1 {
 		t.Errorf("error=%v, unanswered_count=%d and answer_count=%d, expected one answer and one new attempt",
 			err, len(unanswered), answerCount)
+	}
+}
+
+// controlGateway records the caps that reach ledger 1.
+type controlGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+	caps chan int64
+}
+
+func (g controlGateway) ConfigureParticipant(_ context.Context, request *pb.ConfigureParticipantRequest) (*pb.ConfigureParticipantResponse, error) {
+	if request.EscrowCap != nil && !slices.Contains(request.ExcludedLedgers, 1) {
+		g.caps <- request.GetEscrowCap()
+	}
+	return &pb.ConfigureParticipantResponse{}, nil
+}
+
+func TestMemberImportNeverLiftsAnException(t *testing.T) {
+	gateway := controlGateway{caps: make(chan int64, 2)}
+	api, err := client.New(startGateway(t, gateway))
+	require.NoError(t, err)
+	job := &memberImportJob{session: &session{ctx: t.Context(), api: api}}
+	_, err = job.setControls([]dayfile.Member{
+		{Participant: "alice", EscrowCap: new(int64(0)), HasMandate: new(true)}, {Participant: "alice", Ledger: 1, EscrowCap: new(int64(5))},
+	})
+	require.NoError(t, err)
+	if first := <-gateway.caps; first != 5 || len(gateway.caps) > 0 {
+		t.Errorf("ledger 1 got cap=%d and further_count=%d, expected only 5", first, len(gateway.caps))
+	}
+}
+
+func TestCheckHalvesABatchThatIsTooLarge(t *testing.T) {
+	checkedCount := 0
+	require.NoError(t, checkInBatches(make([]int, 3001), func(batch []int) error {
+		if len(batch) > 100 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "the proxy has refused the request")
+		}
+		checkedCount += len(batch)
+		return nil
+	}))
+	if checkedCount != 3001 {
+		t.Errorf("checked_count=%d, expected 3001", checkedCount)
 	}
 }

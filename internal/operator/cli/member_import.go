@@ -130,8 +130,18 @@ func (j *memberImportJob) addMembers(rows []dayfile.Member) (added []dayfile.Mem
 	return added, nil
 }
 
-// setControls applies the rows for all ledgers first, so that a row for one ledger is an exception to them.
+// setControls leaves each ledger that has a row of its own out of the row for all ledgers, so that no order of the calls, and no
+// interruption, lifts that exception.
 func (j *memberImportJob) setControls(members []dayfile.Member) (configuredCount int, err error) {
+	capLedgers, mandateLedgers := map[string][]uint32{}, map[string][]uint32{}
+	for _, member := range members {
+		if member.Ledger != 0 && member.EscrowCap != nil {
+			capLedgers[member.Participant] = append(capLedgers[member.Participant], member.Ledger)
+		}
+		if member.Ledger != 0 && member.HasMandate != nil {
+			mandateLedgers[member.Participant] = append(mandateLedgers[member.Participant], member.Ledger)
+		}
+	}
 	for _, isForAllLedgers := range []bool{true, false} {
 		calls, ctx := errgroup.WithContext(j.ctx)
 		calls.SetLimit(maxControlCalls)
@@ -141,8 +151,10 @@ func (j *memberImportJob) setControls(members []dayfile.Member) (configuredCount
 			}
 			configuredCount++
 			calls.Go(func() error {
-				if _, err := j.api.ConfigureParticipant(ctx, newControlRequest(member)); err != nil {
-					return fmt.Errorf("row %d: %w", member.Row, err)
+				for _, request := range listControlRequests(member, capLedgers[member.Participant], mandateLedgers[member.Participant]) {
+					if _, err := j.api.ConfigureParticipant(ctx, request); err != nil {
+						return fmt.Errorf("row %d: %w", member.Row, err)
+					}
 				}
 				return nil
 			})
@@ -154,15 +166,24 @@ func (j *memberImportJob) setControls(members []dayfile.Member) (configuredCount
 	return configuredCount, nil
 }
 
-func newControlRequest(member dayfile.Member) *pb.ConfigureParticipantRequest {
-	request := &pb.ConfigureParticipantRequest{
-		RequestId: "cli-" + rand.Text(), Participant: member.Participant, EscrowCap: member.EscrowCap,
+// listControlRequests returns the calls for one row. capLedgers and mandateLedgers have an exception for that control.
+func listControlRequests(member dayfile.Member, capLedgers, mandateLedgers []uint32) (requests []*pb.ConfigureParticipantRequest) {
+	// The controls share a call if they have the same exceptions.
+	getRequest := func(excludedLedgers []uint32) *pb.ConfigureParticipantRequest {
+		request := &pb.ConfigureParticipantRequest{RequestId: "cli-" + rand.Text(), Participant: member.Participant, ExcludedLedgers: excludedLedgers}
+		if member.Ledger != 0 {
+			request.Ledgers, request.ExcludedLedgers = []uint32{member.Ledger}, nil
+		}
+		if len(requests) == 0 || !slices.Equal(requests[0].ExcludedLedgers, request.ExcludedLedgers) {
+			requests = append(requests, request)
+		}
+		return requests[len(requests)-1]
 	}
-	if member.Ledger != 0 {
-		request.Ledgers = []uint32{member.Ledger}
+	if member.EscrowCap != nil {
+		getRequest(capLedgers).EscrowCap = member.EscrowCap
 	}
 	if member.HasMandate != nil {
-		request.SelfLocking = new(!*member.HasMandate)
+		getRequest(mandateLedgers).SelfLocking = new(!*member.HasMandate)
 	}
-	return request
+	return requests
 }

@@ -1,22 +1,71 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// checkBatchSize keeps a batch of rows with the longest fields within the size limit of a request.
-const checkBatchSize = client.MaxBatchItems / 4
+// maxCheckBatchSize keeps a batch of rows with the longest fields within the gateway's size limit of a request.
+const maxCheckBatchSize = client.MaxBatchItems / 4
+
+// checkInBatches passes each batch of rows to check. It halves a batch that exceeds the size limit of a proxy.
+func checkInBatches[Row any](rows []Row, check func(batch []Row) error) error {
+	for batchSize := maxCheckBatchSize; len(rows) > 0; {
+		batch := rows[:min(batchSize, len(rows))]
+		switch err := check(batch); {
+		case err == nil:
+			rows = rows[len(batch):]
+		case len(batch) > 1 && client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
+			batchSize = len(batch) / 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// resolveIDs gives each row the spelling of its ID that its ledger already has, so that the row repeats that debt.
+func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
+	var rows []*dayfile.Obligation
+	for index := range obligations {
+		if lookalike.HasOtherSpellings(obligations[index].ID) {
+			rows = append(rows, &obligations[index])
+		}
+	}
+	return checkInBatches(rows, func(batch []*dayfile.Obligation) error {
+		request := &pb.PostObligationsRequest{ResolvesIds: true}
+		for _, row := range batch {
+			request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
+				Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
+			})
+		}
+		response, err := j.api.CheckObligations(j.ctx, request)
+		if err == nil && (len(response.ResolvedIds) != len(batch) || slices.Contains(response.ResolvedIds, "")) {
+			err = errors.New("a node of the cluster has an earlier release; repeat the import after its upgrade")
+		}
+		if err != nil {
+			return fmt.Errorf("look up other spellings of the IDs from row %d: %w; nothing was posted", batch[0].Row, err)
+		}
+		for index, row := range batch {
+			if id := response.ResolvedIds[index]; id != row.ID {
+				j.writtenIDs[row.Row], row.ID = row.ID, id
+			}
+		}
+		return nil
+	})
+}
 
 // checkAll is the dry run of postAll: the cluster says which rows it would reject, and which it already has.
 func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
-	for rows := range slices.Chunk(obligations, checkBatchSize) {
+	err := checkInBatches(obligations, func(rows []dayfile.Obligation) error {
 		request := &pb.PostObligationsRequest{}
 		for index := range rows {
 			request.Obligations = append(request.Obligations, buildPost(&rows[index]))
@@ -33,10 +82,11 @@ func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 			}
 		}
 		_ = bar.Add(len(rows)) // A failure to draw does not concern the import.
-	}
-	if j.summary.ErrorCount > 0 {
+		return nil
+	})
+	if err == nil && j.summary.ErrorCount > 0 {
 		return fmt.Errorf("%s: rejected_row_count=%d; an import would post the other rows",
 			j.path, j.summary.ErrorCount)
 	}
-	return nil
+	return err
 }

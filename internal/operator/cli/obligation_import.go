@@ -79,18 +79,21 @@ stored with the debt.
 Every other column with a value needs --column or --ignore; the error prints the command with those flags.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
+A numeric id repeats an earlier one with other leading zeros.
 Posting is idempotent, so an import that was interrupted can simply be repeated.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := AddObligationFileFlags(command)
-	var dryRun bool
+	var dryRun, resubmitsRejected bool
 	var debtor string
 	command.Flags().StringVar(&debtor, "debtor", "",
 		"the `ID` of every row's debtor (default: the token's participant)")
 	command.Flags().BoolVar(&dryRun, "dry-run", false,
 		"print the totals and the rows that would be rejected, but post nothing")
+	command.Flags().BoolVar(&resubmitsRejected, "resubmit-rejected", false, "ask again for the approval of a row that was rejected")
 	command.RunE = connection.withSession(func(s *session) error {
 		job := newImportJob(s, buildPostWrite)
+		job.resubmitsRejected = resubmitsRejected
 		obligations, err := job.loadRows(flags, func(options dayfile.ReadOptions) ([]dayfile.Obligation, error) {
 			return job.loadFile(options, debtor)
 		})
@@ -113,6 +116,10 @@ type importJob struct {
 	summary importSummary
 	// buildWrite returns the first attempt of a row.
 	buildWrite func(*dayfile.Obligation) *pb.Write
+	// resubmitsRejected gives a new attempt also to a row that a second operator has rejected.
+	resubmitsRejected bool
+	// writtenIDs holds, by row number, the file's spelling of each ID that resolveIDs has replaced.
+	writtenIDs map[int]string
 	// attempts holds the second attempt of each row whose first was rejected, by row number.
 	attempts map[int]*pb.PostObligationRequest
 	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
@@ -125,7 +132,7 @@ type importJob struct {
 
 func newImportJob(s *session, buildWrite func(*dayfile.Obligation) *pb.Write) *importJob {
 	return &importJob{
-		session: s, path: s.arguments[0], buildWrite: buildWrite,
+		session: s, path: s.arguments[0], buildWrite: buildWrite, writtenIDs: map[int]string{},
 		summary: importSummary{Totals: map[string]string{}, Errors: []importError{}},
 	}
 }
@@ -135,6 +142,7 @@ func (j *importJob) loadRows(
 	flags *FileFlags, load func(dayfile.ReadOptions) ([]dayfile.Obligation, error),
 ) (rows []dayfile.Obligation, err error) {
 	err = flags.LoadFiles(func(options dayfile.ReadOptions) (err error) {
+		options.IsImport = true
 		rows, err = load(options)
 		if err == nil && j.summary.ErrorCount > 0 {
 			return fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", j.path, j.summary.ErrorCount)
@@ -166,7 +174,7 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	book, err := reader.LoadObligations(j.path)
 	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
 	if err == nil && j.summary.ErrorCount == 0 && options.IsEnabled(dayfile.CheckIDFormat) {
-		err = j.checkIDPadding(book.Obligations)
+		err = j.resolveIDs(book.Obligations)
 	}
 	if err != nil {
 		return nil, err
@@ -248,7 +256,7 @@ func (j *importJob) postRound(
 		post := write.GetPost()
 		err = writer.Send(ctx, write, func(result *pb.WriteResult) {
 			switch next := client.NewPostAttempt(post, result.Error); {
-			case next != nil && post.Attempt == 0:
+			case next != nil && post.Attempt == 0 && (j.resubmitsRejected || !isRejectedApproval(result.Error)):
 				j.attempts[row.Row], unanswered = next, append(unanswered, row)
 			case result.Error.GetRetryable():
 				if result.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
@@ -259,7 +267,10 @@ func (j *importJob) postRound(
 					j.recordRetryCause(result.Error)
 				}
 				unanswered = append(unanswered, row)
-				return
+				// A quota can refuse every row for longer than importStallTimeout.
+				if result.Error.Code != pb.ErrorCode_ERROR_CODE_RATE_LIMITED {
+					return
+				}
 			case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:
 				j.summary.PendingApprovalCount++
 			case !client.IsVerdict(result.Error):
@@ -310,8 +321,19 @@ func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {
 	}
 }
 
-func (j *importJob) addRejection(row *dayfile.Obligation, cause *pb.Error) {
-	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: row.ID, Cause: cause})
+// isRejectedApproval reports whether rejection is a ledger's verdict on a post that needed an approval.
+func isRejectedApproval(rejection *pb.Error) bool {
+	return rejection.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && rejection.NextAttempt != 0
+}
+
+func (j *importJob) addRejection(row *dayfile.Obligation, rejection *pb.Error) {
+	cause, writtenID := error(rejection), cmp.Or(j.writtenIDs[row.Row], row.ID)
+	if isRejectedApproval(rejection) {
+		cause = fmt.Errorf("%w; its approval was refused, and only --resubmit-rejected asks for it again", rejection)
+	} else if writtenID != row.ID && rejection.Code == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+		cause = dayfile.CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q, as a spreadsheet leaves it: %w", row.ID, rejection))
+	}
+	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: writtenID, Cause: cause})
 }
 
 // newProgressBar returns a bar that draws only on a terminal.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
@@ -31,7 +32,9 @@ type Book struct {
 	// those whose amount was added to an earlier row's.
 	RepeatedRowCount, SummedRowCount int
 
-	seed maphash.Seed
+	// mergesSpellings makes the spellings of an ID one ID.
+	mergesSpellings bool
+	seed            maphash.Seed
 	// slots is an open-addressing table of 1-based indexes into Obligations. It
 	// takes 8 bytes a row, where a map keyed by the three fields takes 90.
 	slots []uint32
@@ -68,6 +71,9 @@ func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligatio
 	if err := r.checkSubtotals(path, obligations); err != nil {
 		return nil, err
 	}
+	if err := r.checkGroupSums(path, obligations); err != nil {
+		return nil, err
+	}
 	if err := r.checkRoundedIDs(path, obligations); err != nil {
 		return nil, err
 	}
@@ -84,6 +90,7 @@ func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligatio
 
 func (r *Reader) indexObligations(path string, obligations []Obligation, policy RepeatedIDPolicy) (*Book, error) {
 	book := &Book{Obligations: obligations[:0], seed: maphash.MakeSeed(), slots: make([]uint32, 2*len(obligations)+1)}
+	book.mergesSpellings = r.options.IsImport && r.options.IsEnabled(CheckIDFormat)
 	for _, obligation := range obligations {
 		slot := book.findSlot(obligation.Ledger, obligation.Debtor, obligation.ID)
 		if *slot == 0 {
@@ -120,6 +127,9 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 			cause = fmt.Errorf("the deposit of %s to %q in row %d has this ID on ledger %d too; each deposit needs its own",
 				money.Format(first.Amount, r.format.GetDecimalPlaces(first.Ledger)), first.Creditor, first.Row, first.Ledger)
 		}
+		if first.ID != obligation.ID {
+			cause = CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q: %w", first.ID, cause))
+		}
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
 		if err := r.reportRowError(conflict); err != nil {
 			return nil, err
@@ -128,19 +138,26 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 	return book, nil
 }
 
+func (b *Book) normalizeID(id string) string {
+	if b.mergesSpellings {
+		return lookalike.GetShortestSpelling(id)
+	}
+	return id
+}
+
 // findSlot returns the slot of the obligation, or the empty slot where it belongs.
 func (b *Book) findSlot(ledger uint32, debtor, id string) *uint32 {
 	type identity struct {
 		ledger     uint32
 		debtor, id string
 	}
-	key := identity{ledger, debtor, id}
+	key := identity{ledger, debtor, b.normalizeID(id)}
 	for position := maphash.Comparable(b.seed, key); ; position++ {
 		slot := &b.slots[position%uint64(len(b.slots))]
 		if *slot == 0 {
 			return slot
 		}
-		if candidate := &b.Obligations[*slot-1]; key == (identity{candidate.Ledger, candidate.Debtor, candidate.ID}) {
+		if candidate := &b.Obligations[*slot-1]; key == (identity{candidate.Ledger, candidate.Debtor, b.normalizeID(candidate.ID)}) {
 			return slot
 		}
 	}

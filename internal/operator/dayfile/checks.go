@@ -22,12 +22,14 @@ const (
 	CheckAmountHeader Check = "amount-header"
 	CheckSerialDate   Check = "serial-date"
 	CheckPageFooter   Check = "page-footer"
+	CheckControlTotal Check = "control-total"
+	CheckDebits       Check = "debits"
 )
 
 // Checks lists every Check.
 var Checks = []Check{
 	CheckCellCount, CheckSplitAmount, CheckSplitText, CheckQuotedLines, CheckTitleRows, CheckTotals,
-	CheckCreditNotes, CheckIDFormat, CheckAmountHeader, CheckSerialDate, CheckPageFooter,
+	CheckCreditNotes, CheckIDFormat, CheckAmountHeader, CheckSerialDate, CheckPageFooter, CheckControlTotal, CheckDebits,
 }
 
 // Wrap adds to cause the flag that disables the check.

@@ -178,6 +178,8 @@ func TestEveryCheckNamesTheOptionThatDisablesIt(t *testing.T) {
 		CheckAmountHeader: {"id,debtor,creditor,ledger,Total all items\n1,a,b,1,5\n"},
 		CheckSerialDate:   {commaHeader + ",due_date\n1,a,b,1,5,44994\n"},
 		CheckPageFooter:   {"participant\nPage 1\n"},
+		CheckControlTotal: {commaHeader + "\n1,a,b,1,12"},
+		CheckDebits:       {"id,participant,ledger,amount,Kind\n1,a,1,5,Debit\n"},
 	}
 	for _, check := range Checks {
 		if len(contents[check]) == 0 {
@@ -189,9 +191,13 @@ func TestEveryCheckNamesTheOptionThatDisablesIt(t *testing.T) {
 				if check == CheckAmountHeader {
 					options.HeaderNames = map[string]string{"amount": "Total all items"}
 				}
-				if reader := mixedFormat.NewReader(options); check == CheckPageFooter {
+				options.IsImport, options.IgnoredHeaders = check == CheckControlTotal, []string{"Kind"}
+				switch reader := mixedFormat.NewReader(options); check {
+				case CheckPageFooter:
 					_, err = reader.LoadMembers(writeFile(t, content))
-				} else {
+				case CheckDebits:
+					_, err = reader.LoadDeposits(writeFile(t, content))
+				default:
 					_, err = reader.LoadObligations(writeFile(t, content))
 				}
 				return err

@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -183,9 +184,10 @@ type UnknownColumn struct {
 	Name string
 	// Sample is the first value.
 	Sample string
-	// IsCurrency is true if the file lacks a currency column, and Sample is a currency code or symbol.
+	// IsCurrency is true if the file lacks a currency column, and most values are currency codes or symbols.
 	IsCurrency bool
-	// IsValueDate is true if the header is a standard name of value_date, or Sample can be a date after today.
+	// IsValueDate is true if the header is a standard name of value_date, or says that its dates are due, or if any
+	// value can be a date after today.
 	IsValueDate bool
 }
 
@@ -234,8 +236,8 @@ func (t *table) resolveUnusedColumns() error {
 		}
 		unresolved.Columns = append(unresolved.Columns, UnknownColumn{
 			Name: t.getHeaderName(cellIndex), Sample: sample,
-			IsCurrency:  t.lacksColumn("currency") && t.format.isCurrency(sample),
-			IsValueDate: t.mayHoldValueDates(cellIndex, sample),
+			IsCurrency:  t.lacksColumn("currency") && t.holdsCurrencies(cellIndex),
+			IsValueDate: t.mayHoldValueDates(cellIndex),
 		})
 	}
 	// A recognised value_date without any value says nothing about an unused column.
@@ -254,13 +256,43 @@ func (t *table) resolveUnusedColumns() error {
 	return unresolved
 }
 
+// iterateValues yields the cells at cellIndex that are not empty. It stops at a syntax error, which the main pass reports.
+func (t *table) iterateValues(cellIndex int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for records := t.newRecordReader(); ; {
+			cells, _, err := records.readRecord()
+			if err != nil || cellIndex < len(cells) && cells[cellIndex] != "" && !yield(cells[cellIndex]) {
+				return
+			}
+		}
+	}
+}
+
+// holdsCurrencies decides only which flag an error proposes.
+func (t *table) holdsCurrencies(cellIndex int) bool {
+	valueCount, currencyCount := 0, 0
+	for value := range t.iterateValues(cellIndex) {
+		if valueCount++; t.format.isCurrency(value) {
+			currencyCount++
+		}
+	}
+	return 2*currencyCount >= valueCount
+}
+
 // mayHoldValueDates decides only which flag an error proposes. It takes a plain number for a date only under "due".
-func (t *table) mayHoldValueDates(cellIndex int, sample string) bool {
-	hasName := func(name string) bool { return t.hasName(cellIndex, name) }
-	isLater := func(reading dateReading) bool { return reading.text > t.today }
-	mayBeDate := !serialDate.MatchString(sample) || strings.Contains(strings.ToLower(t.getHeaderName(cellIndex)), "due")
-	return slices.ContainsFunc(listStandardNames("value_date"), hasName) ||
-		mayBeDate && slices.ContainsFunc(t.parseDate(sample).readings, isLater)
+func (t *table) mayHoldValueDates(cellIndex int) bool {
+	if slices.ContainsFunc(listStandardNames("value_date"), func(name string) bool { return t.hasName(cellIndex, name) }) {
+		return true
+	}
+	isNamedDue := strings.Contains(strings.ToLower(t.getHeaderName(cellIndex)), "due")
+	for value := range t.iterateValues(cellIndex) {
+		isSerial := serialDate.MatchString(value)
+		isDueDate := func(reading dateReading) bool { return reading.text > t.today || isNamedDue && !isSerial }
+		if (isNamedDue || !isSerial) && slices.ContainsFunc(t.parseDate(value).readings, isDueDate) {
+			return true
+		}
+	}
+	return false
 }
 
 // MissingColumnsError reports a file without a header row.

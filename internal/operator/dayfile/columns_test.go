@@ -127,11 +127,13 @@ func TestLinesOfOneInvoiceNeedAPolicy(t *testing.T) {
 
 func TestUnknownColumnOfDueDatesIsMarked(t *testing.T) {
 	for columns, expected := range map[[2]string]bool{
-		{"Due", "2999-01-31"}:                  true,
-		{"value_date,due_date", ",2020-01-31"}: true,
-		{"Payment due", "55000"}:               true,
-		{"Booked", "2020-01-31"}:               false,
-		{"Account", "47110"}:                   false,
+		{"Due", "2999-01-31"}:                              true,
+		{"value_date,due_date", ",2020-01-31"}:             true,
+		{"Payment due", "55000"}:                           true,
+		{"Booked", "2020-01-31"}:                           false,
+		{"Net due date", "2020-01-31"}:                     true,
+		{"Payable", "2020-01-31\n2,a,b,1,5.00,2999-01-31"}: true,
+		{"Account", "47110"}:                               false,
 	} {
 		path := writeFile(t, fmt.Sprintf("%s,%s\n1,a,b,1,5.00,%s\n", commaHeader, columns[0], columns[1]))
 		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(path)

@@ -1,11 +1,9 @@
 package dayfile
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // damagedFiles have a source of two debts that sum to 300. Each is also a valid file with another meaning.
@@ -16,16 +14,28 @@ var damagedFiles = map[string]string{
 		"I-1,a,b,1,Paper,16.00,100.00,\nI-2,a,b,1,Bolts,nuts,32.00,200.00\n",
 }
 
-func TestKnownIssueFaultThatLeavesAValidFileIsRefused(t *testing.T) {
+func TestFaultThatLeavesAValidFileIsRefused(t *testing.T) {
 	for name, content := range damagedFiles {
 		t.Run(name, func(t *testing.T) {
-			var err error
-			if _, loadErr := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{}, content); loadErr == nil {
-				err = errors.New("the file loads, expected a refusal")
-			}
-			knownissue.ExpectFailure(t, "expected a refusal", err)
+			_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{IsImport: true}, content)
+			requireErrorContaining(t, err, "pass --expect-total")
 		})
 	}
+}
+
+func TestOrdinaryFileNeedsNoControlTotal(t *testing.T) {
+	for _, content := range []string{
+		commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,20.50",
+		commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,\"20\"",
+		commaHeader + ",note\nI-1,a,b,1,100,rent",
+		commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,100\nI-3,a,c,1,200\n",
+		"id,debtor,creditor,ledger,text,amount,vat\nI-1,a,b,1,Paper,100.00,16.00\nI-2,a,b,1,Bolts,200.00,32.00\n",
+	} {
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{IsImport: true}, content)
+		require.NoError(t, err)
+	}
+	_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{IsImport: true, ExpectedTotals: []string{"120"}}, damagedFiles["truncated last cell"])
+	require.NoError(t, err)
 }
 
 func TestControlTotalDetectsAFaultThatLeavesAValidFile(t *testing.T) {

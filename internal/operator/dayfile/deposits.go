@@ -1,9 +1,27 @@
 package dayfile
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+const (
+	debitWords = `debit|débit|debet|dbit|soll|belastung|withdrawal|addebito|débito|debito|outgoing`
+	// debitCodes mean a debit only in a column of directions.
+	debitCodes   = `d|db|dr|deb|s|af|out|uit`
+	creditLabels = `credit|crédit|crdt|haben|gutschrift|deposit|accredito|crédito|credito|incoming|c|cr|cre|h|bij|in`
+)
+
+var (
+	debitWord      = regexp.MustCompile(`(?i)^(` + debitWords + `)$`)
+	debitCode      = regexp.MustCompile(`(?i)^(` + debitCodes + `)$`)
+	directionLabel = regexp.MustCompile(`(?i)^(` + debitWords + `|` + debitCodes + `|` + creditLabels + `)$`)
+
+	errUnskippedDebit = fmt.Errorf("%w or a debit, which is no deposit; delete it from the file, or pass --skip credit-notes", ErrCreditNote)
 )
 
 // LoadDeposits reads and checks a file of deposits, with the rules of a file of obligations. Each deposit is returned as a
@@ -21,9 +39,24 @@ func (r *Reader) LoadDeposits(path string) (*Book, error) {
 }
 
 func parseDeposit(r *row) Obligation {
-	r.rejectNonDebt()
+	r.rejectTotal()
+	r.rejectDebit()
 	deposit := Obligation{Row: r.number, Debtor: swap.Issuer, ID: r.getID()}
 	deposit.Creditor, deposit.Ledger = r.getParticipant("participant"), r.getLedger()
 	deposit.Amount = r.getMoney(deposit.Ledger, 1, swap.MaxAmount)
 	return deposit
+}
+
+// rejectDebit rejects an outgoing payment of a bank statement, in which "CR" and "Gutschrift" mark an incoming one.
+func (r *row) rejectDebit() {
+	if r.hasNegativeAmount() && !strings.HasSuffix(strings.ToUpper(r.getCell("amount")), "CR") {
+		r.rejectColumn("amount", errUnskippedDebit)
+	}
+	// Many banks export unsigned amounts, with a column for the direction.
+	for _, index := range r.table.listUnusedIndexes() {
+		if index < len(r.cells) && (debitWord.MatchString(r.cells[index]) ||
+			r.table.getStatistics().isDirectionColumn[index] && debitCode.MatchString(r.cells[index])) {
+			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, so it %w", r.cells[index], r.table.getHeaderName(index), errUnskippedDebit))
+		}
+	}
 }

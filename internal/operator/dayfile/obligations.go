@@ -13,10 +13,10 @@ import (
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
-// formattedNumber matches a numeric ID in a display format: 1.23457E+11, 70411.0 or 70,411.
+// formattedNumber matches a numeric ID in a display format: 1.23457E+11, 1.23456789E8, 70411.0 or 70,411.
 // It differs from the ID of an earlier import, so its debt would be posted again.
 var formattedNumber = regexp.MustCompile(
-	`^(\d([.,]\d+)?[Ee]\+\d+|\d+[.,]0+|[1-9]\d{0,2}([.,'’\pZ]\d{3})+([.,]0+)?)$`)
+	`^(\d[Ee]\+\d+|\d[.,]\d+[Ee]\+?\d+|\d+[.,]0+|[1-9]\d{0,2}([.,'’\pZ]\d{3})+([.,]0+)?)$`)
 
 var errFormattedID = errors.New("is a number that a program has formatted or shortened, " +
 	"which would post its debt under a new ID; export the column as text")

@@ -46,6 +46,9 @@ type ReadOptions struct {
 	// IsOffline makes the columns id and ledger optional. An ID is then "row-N",
 	// and a row's ledger is the first one with its currency.
 	IsOffline bool
+	// IsImport says that the rows are sent to a ledger. The spellings of an ID are then one ID, and a file that may be damaged
+	// needs ExpectedTotals.
+	IsImport bool
 	// HasAttributes fills Obligation.Attributes, and so accepts a value date in the future.
 	HasAttributes bool
 	// Now decides which value dates are in the future, by its date in UTC as on a ledger. The default is the present.
@@ -105,6 +108,19 @@ func (r *Reader) addName(name string) (string, error) {
 	return name, nil
 }
 
+// FindLookalikes maps each name of the files read so far that looks like another one of members to that member.
+func (r *Reader) FindLookalikes(members iter.Seq[string]) map[string]string {
+	lookalikes := map[string]string{}
+	for member := range members {
+		for _, key := range r.wildcardIndex.ExpandKeys(lookalike.GetKeys(member)) {
+			if name, isFound := r.firstNames[key]; isFound && name != member {
+				lookalikes[name] = member
+			}
+		}
+	}
+	return lookalikes
+}
+
 // reportRowError returns nil if reading continues after rowError.
 func (r *Reader) reportRowError(rowError *RowError) error {
 	r.invalidRowCount++
@@ -138,6 +154,7 @@ func scanRows[T any](source *Reader, input *table, parse func(*row) T) iter.Seq2
 			current.checkSplitAmount()
 			current.checkSplitText()
 			value := parse(&current)
+			current.checkDamage()
 			if current.err == nil {
 				if !yield(value, nil) {
 					return

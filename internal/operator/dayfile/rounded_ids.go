@@ -5,20 +5,16 @@ import (
 	"strings"
 )
 
-const (
-	// spreadsheetDigits is how many significant digits of a number a spreadsheet keeps.
-	spreadsheetDigits = 15
-	// minZeroCount zeros after those occur by chance in one file of a hundred.
-	minZeroCount = 2
-)
+// spreadsheetDigits is how many significant digits of a number a spreadsheet keeps.
+const spreadsheetDigits = 15
 
 var errRoundedIDs = errors.New("has only zeros after its 15th digit, as has every long numeric ID of the file, " +
 	"so a spreadsheet may have rounded them; export the column as text")
 
-// checkRoundedIDs reports the first long numeric ID if all of them look rounded. They would be new IDs to the ledger.
+// checkRoundedIDs reports the first long numeric ID unless one of them shows that the column is not rounded.
+// Rounded ones would be new IDs to the ledger.
 func (r *Reader) checkRoundedIDs(path string, obligations []Obligation) error {
 	var first *Obligation
-	zeroCount := 0
 	for index := range obligations {
 		id := obligations[index].ID
 		if len(id) <= spreadsheetDigits || strings.Trim(id, "0123456789") != "" {
@@ -27,11 +23,11 @@ func (r *Reader) checkRoundedIDs(path string, obligations []Obligation) error {
 		if id[0] == '0' || strings.Trim(id[spreadsheetDigits:], "0") != "" {
 			return nil
 		}
-		if zeroCount += len(id) - spreadsheetDigits; first == nil {
+		if first == nil {
 			first = &obligations[index]
 		}
 	}
-	if zeroCount < minZeroCount || !r.options.IsEnabled(CheckIDFormat) {
+	if first == nil || !r.options.IsEnabled(CheckIDFormat) {
 		return nil
 	}
 	return r.reportRowError(&RowError{File: path, Row: first.Row, Column: "id", Value: first.ID, Cause: CheckIDFormat.Wrap(errRoundedIDs)})

@@ -68,6 +68,24 @@ func (r *row) isTotalsRow() bool {
 
 // rejectNonDebt rejects a row of an obligations file that is a total or a credit note, even if it is complete.
 func (r *row) rejectNonDebt() {
+	r.rejectTotal()
+	if r.hasNegativeAmount() {
+		r.rejectColumn("amount", errUnskippedCreditNote)
+	}
+	// Some exports give a credit note a positive amount and a document type.
+	if slices.ContainsFunc(r.cells, func(cell string) bool {
+		return len(cell) >= len("creditnote") && len(cell) <= len("credit note") && creditNoteLabel.MatchString(cell)
+	}) {
+		r.failCheck(CheckCreditNotes, "", errUnskippedCreditNote)
+	}
+}
+
+func (r *row) hasNegativeAmount() bool {
+	amount := r.getCell("amount")
+	return strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount)
+}
+
+func (r *row) rejectTotal() {
 	// A subtotal may repeat the parties, and has its label in place of the invoice's number.
 	// The tests of single characters and lengths keep the patterns off the path of ordinary rows.
 	if id := r.getCell("id"); strings.ContainsAny(id, "MTmt") && totalsID.MatchString(id) {
@@ -80,15 +98,6 @@ func (r *row) rejectNonDebt() {
 		return index < len(r.cells) && r.isPartyTotal(r.cells[index])
 	}) {
 		r.failCheck(CheckTotals, "", errUnskippedTotalsRow)
-	}
-	if amount := r.getCell("amount"); strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
-		r.rejectColumn("amount", errUnskippedCreditNote)
-	}
-	// Some exports give a credit note a positive amount and a document type.
-	if slices.ContainsFunc(r.cells, func(cell string) bool {
-		return len(cell) >= len("creditnote") && len(cell) <= len("credit note") && creditNoteLabel.MatchString(cell)
-	}) {
-		r.failCheck(CheckCreditNotes, "", errUnskippedCreditNote)
 	}
 }
 

@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/money"
@@ -18,6 +19,10 @@ type statistics struct {
 	// hasUnsplitRow is true if the cell after some row's number cannot be the rest of that number.
 	// hasTextAfterNumber is true if that cell is no number in some row.
 	hasUnsplitRow, hasTextAfterNumber bool
+	// numberAfterNumberCount is the number of rows in which that cell is a number.
+	numberAfterNumberCount int
+	// isDirectionColumn is true for each column of the header that has only the labels of credits and debits.
+	isDirectionColumn []bool
 	// samples holds the first value of each column of the header, or "".
 	samples []string
 }
@@ -26,7 +31,7 @@ type statistics struct {
 func (t *table) collectStatistics() *statistics {
 	result := &statistics{
 		marks: map[money.DecimalMark]bool{}, dateOrders: map[dateShape]DateOrder{},
-		samples: make([]string, len(t.header)),
+		samples: make([]string, len(t.header)), isDirectionColumn: slices.Repeat([]bool{true}, len(t.header)),
 	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
@@ -42,11 +47,15 @@ func (t *table) collectStatistics() *statistics {
 			result.hasUnsplitRow = result.hasUnsplitRow || !t.isSplitNumber(cells, money.MarkUnknown)
 			result.hasTextAfterNumber = result.hasTextAfterNumber ||
 				t.numberIndex+1 < len(cells) && !isNumeric(cells[t.numberIndex+1])
+			if t.numberIndex+1 < len(cells) && isNumeric(cells[t.numberIndex+1]) {
+				result.numberAfterNumberCount++
+			}
 			result.minCellCount = min(cmp.Or(result.minCellCount, len(cells)), len(cells))
 			result.maxCellCount = max(result.maxCellCount, len(cells))
 		}
 		for index, cell := range cells[:min(len(cells), len(t.header))] {
 			result.samples[index] = cmp.Or(result.samples[index], cell)
+			result.isDirectionColumn[index] = result.isDirectionColumn[index] && (cell == "" || directionLabel.MatchString(cell))
 		}
 	}
 }

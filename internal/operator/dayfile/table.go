@@ -174,7 +174,7 @@ func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 			return nil, 0, err
 		}
 		line, _ := r.reader.FieldPos(0)
-		if slices.Equal(cells, r.table.header) {
+		if slices.EqualFunc(cells, r.table.header, strings.EqualFold) {
 			if r.onHeader != nil {
 				r.onHeader(r.table.headerRow + line)
 			}

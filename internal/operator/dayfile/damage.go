@@ -1,0 +1,117 @@
+package dayfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// Some damage leaves a valid file with other amounts. Only the file's source can tell which reading is right, so an import
+// needs a control total for a file that has both.
+
+func (r *Reader) refusesDamage() bool {
+	return r.options.IsImport && len(r.options.ExpectedTotals) == 0 && r.options.IsEnabled(CheckControlTotal)
+}
+
+func newDamageError(cause string) error {
+	return CheckControlTotal.Wrap(fmt.Errorf("%s, or pass --expect-total with the total of the file's source", cause))
+}
+
+// checkDamage refuses a valid row that may be cut off or shifted.
+func (r *row) checkDamage() {
+	if r.err != nil || !r.source.refusesDamage() {
+		return
+	}
+	if column := r.findCutColumn(); column != "" {
+		r.rejectColumn(column, newDamageError("the row has no line ending, so the file may be cut off in this cell; add one if it is whole"))
+	}
+	if r.mayBeShifted() {
+		r.rejectColumn("amount", newDamageError(fmt.Sprintf(
+			"the next cell %q is the amount if an earlier text has an unquoted %q; quote that text", r.cells[r.table.numberIndex+1], r.table.separator)))
+	}
+}
+
+// findCutColumn returns the column of the file's last cell, if further characters could change who pays how much, or when.
+func (r *row) findCutColumn() string {
+	if bytes.HasSuffix(r.text, []byte("\n")) || bytes.HasSuffix(r.text, []byte(`"`)) || bytes.HasSuffix(r.text, []byte("\r")) {
+		return ""
+	}
+	t, lastCell := r.table, r.cells[len(r.cells)-1]
+	for index, column := range t.schema.columns {
+		if t.cellIndexes[index] != len(r.cells)-1 {
+			continue
+		}
+		isWhole := false
+		switch column {
+		case "amount":
+			decimalPlaces := t.format.GetDecimalPlaces(r.getLedger())
+			isWhole = decimalPlaces > 0 && decimalPlaces != len("000") && len(lastCell) > decimalPlaces &&
+				strings.LastIndexAny(lastCell, ".,") == len(lastCell)-decimalPlaces-1
+		case "ledger":
+			isWhole = int(r.getLedger())*10 > len(t.format.DecimalPlaces)
+		case "value_date":
+			isWhole = len(lastCell) >= len(time.DateOnly)
+		case "at_ms", "currency", "reference", "counterparty_id", "urgent", "deadline":
+			isWhole = true
+		}
+		if !isWhole {
+			return column
+		}
+	}
+	return ""
+}
+
+// mayBeShifted reports whether the row also reads as one with a separator in a text before its amount, and without its last cell.
+func (r *row) mayBeShifted() bool {
+	t, nextIndex := r.table, r.table.numberIndex+1
+	if nextIndex >= len(r.cells) || len(r.cells) == t.minCellCount || !isNumeric(r.cells[nextIndex]) || !t.hasTextBeforeNumber() {
+		return false
+	}
+	// A column that has a number in most rows is numeric.
+	statistics := t.getStatistics()
+	amount, err := money.Parse(r.cells[nextIndex], t.maxDecimalPlaces)
+	return 2*statistics.numberAfterNumberCount <= statistics.rowCount+1 && nextIndex != t.getCellIndex("ledger") &&
+		(amount > 0 || errors.Is(err, money.ErrAmbiguous))
+}
+
+func (t *table) hasTextBeforeNumber() bool {
+	for _, index := range t.listShiftingIndexes() {
+		if index < t.numberIndex {
+			return true
+		}
+	}
+	return false
+}
+
+// checkGroupSums reports the first or last of three or more consecutive rows with the same parties and ledger, if it is the sum
+// of the others. obligations is ordered by row.
+func (r *Reader) checkGroupSums(path string, obligations []Obligation) error {
+	if !r.refusesDamage() || !r.options.IsEnabled(CheckTotals) || r.invalidRowCount > 0 {
+		return nil
+	}
+	for start, end := 0, 0; start < len(obligations); start = end {
+		first, sum := &obligations[start], int64(0)
+		for ; end < len(obligations); end++ {
+			item := &obligations[end]
+			if item.Debtor != first.Debtor || item.Creditor != first.Creditor || item.Ledger != first.Ledger {
+				break
+			}
+			sum = min(sum+item.Amount, 2*swap.MaxAmount+1)
+		}
+		for _, total := range []*Obligation{first, &obligations[end-1]} {
+			if end-start < 3 || sum != 2*total.Amount {
+				continue
+			}
+			cause := newDamageError(fmt.Sprintf("is the sum of the %d adjacent rows of %q; delete the row if it is their total", end-start-1, total.Creditor))
+			if err := r.reportRowError(&RowError{File: path, Row: total.Row, Column: "id", Value: total.ID, Cause: cause}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
