@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/closing"
@@ -68,6 +69,17 @@ func TestCloseAfterTheFirstOneSinceALossNeedsOnlyOneLedger(t *testing.T) {
 	}
 }
 
+// grownShardEnvironment has a shard that knows the added ledger.
+type grownShardEnvironment struct{ *outageEnvironment }
+
+func (e grownShardEnvironment) ListLedgers() []*pb.LedgerDescription { return e.fixture.ListLedgers() }
+
+func (e grownShardEnvironment) QueryShard(ctx context.Context, shard int, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error) {
+	result, err := e.outageEnvironment.QueryShard(ctx, shard, query)
+	result.Day.LedgerCount = 3
+	return result, err
+}
+
 func TestLostDayIsClosedAgainWithoutALedgerThatWasAddedLater(t *testing.T) {
 	for name, isAnnounced := range map[string]bool{"unannounced": false, "announced": true} {
 		t.Run(name, func(t *testing.T) {
@@ -78,6 +90,7 @@ func TestLostDayIsClosedAgainWithoutALedgerThatWasAddedLater(t *testing.T) {
 			if f.rollBackLedger(1); isAnnounced {
 				f.applyText(1, `announce_ledger: 3`)
 			}
+			f.closer = closing.NewCloser(grownShardEnvironment{&outageEnvironment{fixture: f}}, "gateway-1")
 			f.advanceCloses()
 			f.closeDay(monday + 1)
 			days := f.readCalendar().ListDays()

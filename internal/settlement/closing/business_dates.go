@@ -66,12 +66,12 @@ func (c *Closer) raiseBusinessDates(ctx context.Context, calendar *Calendar) *pb
 	})
 }
 
-// hasUndecidedCycles reports whether a shard may still reserve a leg of day, or knows a ledger that day lacks.
-func (c *Closer) hasUndecidedCycles(ctx context.Context, day *pb.LedgerDay) (bool, *pb.Error) {
+// hasUndecidedCycles reports whether a shard may still reserve a leg of day, or knows a ledger that day may yet cover.
+func (c *Closer) hasUndecidedCycles(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) (bool, *pb.Error) {
 	isUndecided := make([]bool, c.environment.GetShardCount())
 	err := c.forEachShard(ctx, day.Date, func(shard int, status *pb.ShardDayStatus) *pb.Error {
 		isUndecided[shard-1] = status.GetBusinessDate() <= day.Date || status.HasUndecidedCycles ||
-			status.LedgerCount > day.LedgerCount
+			status.LedgerCount > day.LedgerCount && !calendar.isSkipped(day.Date)
 		return nil
 	})
 	return slices.Contains(isUndecided, true), err

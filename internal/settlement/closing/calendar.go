@@ -99,6 +99,16 @@ func (c *Calendar) hasSkipped(ledger, date uint32) bool {
 	return date >= c.fromDate && state.FindDay(date) == nil && state.GetLastDay().GetDate() > date
 }
 
+// isSkipped reports whether any ledger hasSkipped date, which then covers no further ledger.
+func (c *Calendar) isSkipped(date uint32) bool {
+	for index := range c.States {
+		if c.hasSkipped(uint32(index+1), date) {
+			return true
+		}
+	}
+	return false
+}
+
 // isActive reports whether the close of date waits for ledger. It does not while the ledger is down, or while an open
 // leg has outlasted the drain before its cut-off of that date or an earlier one.
 func (c *Calendar) isActive(ledger, date uint32) bool {

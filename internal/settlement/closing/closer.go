@@ -128,12 +128,7 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 // mayAddLedgers reports whether date covers a ledger that is added now, because its cycles may use that ledger. Only
 // ledger 1 extends a day, because its statements list the day's ledgers.
 func (c *Calendar) mayAddLedgers(date uint32) bool {
-	for index := range c.States {
-		if c.hasSkipped(uint32(index+1), date) {
-			return false
-		}
-	}
-	return c.leadLedger == 1 && c.isActive(1, date) && c.States[0].FindDay(date).GetPhase() < pb.DayFenced
+	return !c.isSkipped(date) && c.leadLedger == 1 && c.isActive(1, date) && c.States[0].FindDay(date).GetPhase() < pb.DayFenced
 }
 
 // AdvanceCutOffs is the part of AdvanceCloses that begins the scheduled closes and cuts days off. With a closer of

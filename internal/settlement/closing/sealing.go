@@ -58,7 +58,7 @@ func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.Ledge
 	lead := calendar.GetLeadState()
 	if first := calendar.States[calendar.findFirstLedger(day.Date, day.LedgerCount)-1].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
 		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
-			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
+			if isWaiting, err := c.hasUndecidedCycles(ctx, calendar, day); isWaiting || err != nil {
 				return err
 			}
 		}
