@@ -331,3 +331,7 @@ const (
 )
 
 // Outcomes and events.
+
+// VersionQualifiedEventIDs: a ledger records its first entry of this version, from which on the IDs of flat events differ
+// between participants.
+const VersionQualifiedEventIDs = 8

@@ -56,6 +56,8 @@ type Ledger struct {
 	waitingLegs      waitingLegs
 	// completionEndedAtMS is that of pb.LedgerSnapshotHeader.
 	completionEndedAtMS int64
+	// firstQualifiedIDCursor is that of pb.LedgerQueryResult.
+	firstQualifiedIDCursor uint64
 	// retiredAtMS is that of pb.LedgerStatus.
 	retiredAtMS int64
 	totals      totals
@@ -171,6 +173,9 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.journal.SetVersion(l.version, entry.Version)
 	if l.version < machine.VersionNumberedRevocations && entry.Version >= machine.VersionNumberedRevocations {
 		l.revocations.NumberEntries()
+	}
+	if l.firstQualifiedIDCursor == 0 && entry.Version >= machine.VersionQualifiedEventIDs {
+		l.firstQualifiedIDCursor = entry.Index
 	}
 	raisesWindowLimit := l.version < machine.VersionLargePairLegs && entry.Version >= machine.VersionLargePairLegs
 	ranksUrgent := l.version < machine.VersionUrgentFirst && entry.Version >= machine.VersionUrgentFirst

@@ -47,7 +47,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs
-	l.completionEndedAtMS = header.CompletionEndedAtMs
+	l.completionEndedAtMS, l.firstQualifiedIDCursor = header.CompletionEndedAtMs, header.FirstQualifiedIdCursor
 	l.waitingLegs.addPairs(header.WaitingLegs)
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {

@@ -66,6 +66,9 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 	case *pb.LedgerQuery_Status:
 		result.Status, result.Version = l.GetStatus(), uint32(l.version)
 	case *pb.LedgerQuery_Accounts:
+		if len(kind.Accounts.CheckedParticipants) > 0 {
+			result.FirstQualifiedIdCursor = l.firstQualifiedIDCursor
+		}
 		err = l.listAccounts(kind.Accounts, result)
 	case *pb.LedgerQuery_Obligations:
 		return l.listObligations(kind.Obligations, result)

@@ -97,6 +97,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		Payouts:                 l.payouts.all.ListItems(),
 		WaitingLegs:             l.waitingLegs.buildMessage(),
 		CompletionEndedAtMs:     l.completionEndedAtMS,
+		FirstQualifiedIdCursor:  l.firstQualifiedIDCursor,
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

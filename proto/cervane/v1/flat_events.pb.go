@@ -26,7 +26,8 @@ const (
 // FlatEvent has only the fields that apply to its type. A reader must ignore a type that it does not know.
 type FlatEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same in every delivery, and unique among the participant's events.
+	// The same in every delivery, and unique among all participants' events. An event from before the upgrade to
+	// state-machine version 8 keeps its ID, which is unique only among its participant's.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// obligation.posted, .amended, .cancelled, .held, .released, .confirmed, .deadline_missed: amount is the new total.
 	// obligation.paid: amount is one payment, by a cycle or directly. obligation.settled follows the one that pays the rest.
@@ -255,8 +256,9 @@ func (x *FlatEvent) GetNote() string {
 type FlatEventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// Resume after this cursor, and with cluster_id, once the events are processed. It does not advance within a large log
-	// entry, whose events a resumed stream then sends again.
+	// Resume after this cursor, and with cluster_id, once the events are processed. A large log entry comes in parts, of which
+	// all but the last have a cursor of 2^63 or more. In the binary encoding, a part above 4 MiB takes several messages,
+	// of which all but the last repeat the previous cursor.
 	Cursor        uint64       `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	ClusterId     string       `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	TimeMs        int64        `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`

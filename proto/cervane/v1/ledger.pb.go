@@ -5594,8 +5594,10 @@ type LedgerQueryResult struct {
 	PreviewRemainder *PreviewRemainder `protobuf:"bytes,301,opt,name=preview_remainder,json=previewRemainder,proto3" json:"preview_remainder,omitempty"`
 	Trades           []*Trade          `protobuf:"bytes,260,rep,name=trades,proto3" json:"trades,omitempty"`
 	Liquidity        *LiquidityResult  `protobuf:"bytes,261,opt,name=liquidity,proto3" json:"liquidity,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_responsive: the first entry whose flat events have their participant's digest in their IDs, or 0 for none.
+	FirstQualifiedIdCursor uint64 `protobuf:"varint,540,opt,name=first_qualified_id_cursor,json=firstQualifiedIdCursor,proto3" json:"first_qualified_id_cursor,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
@@ -5941,6 +5943,13 @@ func (x *LedgerQueryResult) GetLiquidity() *LiquidityResult {
 		return x.Liquidity
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetFirstQualifiedIdCursor() uint64 {
+	if x != nil {
+		return x.FirstQualifiedIdCursor
+	}
+	return 0
 }
 
 type LedgerStatus struct {
@@ -7076,7 +7085,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xac\x12\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe8\x12\n" +
 	"\x11LedgerQueryResult\x12\"\n" +
 	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
@@ -7125,7 +7134,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\x12J\n" +
 	"\x11preview_remainder\x18\xad\x02 \x01(\v2\x1c.cervane.v1.PreviewRemainderR\x10previewRemainder\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
-	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\"\xfd\f\n" +
+	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\x12:\n" +
+	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xfd\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +

@@ -152,8 +152,10 @@ type LedgerSnapshotHeader struct {
 	WaitingLegs        *WaitingLegs       `protobuf:"bytes,330,opt,name=waiting_legs,json=waitingLegs,proto3" json:"waiting_legs,omitempty"`
 	// When the ledger last stopped awaiting its lost legs, or 0.
 	CompletionEndedAtMs int64 `protobuf:"varint,331,opt,name=completion_ended_at_ms,json=completionEndedAtMs,proto3" json:"completion_ended_at_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of LedgerQueryResult.
+	FirstQualifiedIdCursor uint64 `protobuf:"varint,540,opt,name=first_qualified_id_cursor,json=firstQualifiedIdCursor,proto3" json:"first_qualified_id_cursor,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -343,6 +345,13 @@ func (x *LedgerSnapshotHeader) GetWaitingLegs() *WaitingLegs {
 func (x *LedgerSnapshotHeader) GetCompletionEndedAtMs() int64 {
 	if x != nil {
 		return x.CompletionEndedAtMs
+	}
+	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetFirstQualifiedIdCursor() uint64 {
+	if x != nil {
+		return x.FirstQualifiedIdCursor
 	}
 	return 0
 }
@@ -733,7 +742,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xcc\t\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\x88\n" +
+	"\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -759,7 +769,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\abacking\x18\xfc\x01 \x01(\v2\x13.cervane.v1.BackingR\abacking\x12-\n" +
 	"\apayouts\x18\xfd\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\x12;\n" +
 	"\fwaiting_legs\x18\xca\x02 \x01(\v2\x17.cervane.v1.WaitingLegsR\vwaitingLegs\x124\n" +
-	"\x16completion_ended_at_ms\x18\xcb\x02 \x01(\x03R\x13completionEndedAtMs\"\xa9\x01\n" +
+	"\x16completion_ended_at_ms\x18\xcb\x02 \x01(\x03R\x13completionEndedAtMs\x12:\n" +
+	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +

@@ -153,6 +153,13 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstQualifiedIdCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstQualifiedIdCursor))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CompletionEndedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletionEndedAtMs))
 		i--
@@ -869,6 +876,9 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 	}
 	if m.CompletionEndedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompletionEndedAtMs))
+	}
+	if m.FirstQualifiedIdCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstQualifiedIdCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2010,6 +2020,25 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CompletionEndedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstQualifiedIdCursor", wireType)
+			}
+			m.FirstQualifiedIdCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstQualifiedIdCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5407,6 +5407,13 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstQualifiedIdCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstQualifiedIdCursor))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.ResolvedIds) > 0 {
 		for iNdEx := len(m.ResolvedIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ResolvedIds[iNdEx])
@@ -9127,6 +9134,9 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstQualifiedIdCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstQualifiedIdCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23353,6 +23363,25 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResolvedIds = append(m.ResolvedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstQualifiedIdCursor", wireType)
+			}
+			m.FirstQualifiedIdCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstQualifiedIdCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
