@@ -23,7 +23,7 @@ const (
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	// CertificateLifetime is the validity period of a node's certificate.
 	CertificateLifetime = 365 * 24 * time.Hour
-	// backdating lets a machine whose clock is behind accept a new certificate.
+	// backdating lets a machine whose clock is behind accept a new authority.
 	backdating = time.Hour
 )
 
@@ -146,6 +146,10 @@ func signCertificate(
 ) (der []byte, err error) {
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(lifetime)
+	// The signer's clock may be ahead by more than backdating, and its authority is valid on every right clock.
+	if signer.Leaf.NotBefore.Before(template.NotBefore) {
+		template.NotBefore = signer.Leaf.NotBefore
+	}
 	if der, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, publicKey, signer.PrivateKey); err != nil {
 		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject, err)
 	}

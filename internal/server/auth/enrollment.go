@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -42,6 +43,10 @@ func (r *CertificateRequest) SaveIdentity(directory string, certificate []byte) 
 	}
 	if !r.key.PublicKey.Equal(leaf.PublicKey) {
 		return ErrOtherKey
+	}
+	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("the certificate of %s is valid from %s to %s, but the time is %s; the signer's clock or this one is wrong",
+			leaf.Subject.CommonName, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return writeKeyPair(filepath.Join(directory, identityFileName), tls.Certificate{PrivateKey: r.key, Leaf: leaf})
 }
@@ -81,14 +86,15 @@ func (a *Authority) SaveSigner(directory string) error {
 func (a *Authority) GetKeyPair() tls.Certificate { return a.signer }
 
 // InspectIdentity returns the identity in a credentials directory, even if its certificate is invalid. isRenewalDue is
-// true in the last third of that certificate's lifetime.
+// true before that certificate's lifetime, and from its last third on.
 func InspectIdentity(directory string) (identity Identity, isRenewalDue bool, err error) {
 	keyPair, err := loadKeyPair(filepath.Join(directory, identityFileName))
 	if err != nil {
 		return Identity{}, true, err
 	}
 	identity, err = parseIdentity(keyPair.Leaf)
-	return identity, err != nil || time.Until(keyPair.Leaf.NotAfter) < CertificateLifetime/3, err
+	isRenewalDue = time.Now().Before(keyPair.Leaf.NotBefore) || time.Until(keyPair.Leaf.NotAfter) < CertificateLifetime/3
+	return identity, err != nil || isRenewalDue, err
 }
 
 // ParseAuthorities returns the certificates in the content of a CAFileName.
