@@ -34,6 +34,16 @@ type driverTerm struct {
 	standby   driver.Standby
 	// settings is the revision with which driver is configured.
 	settings *config.Settings
+	// followedLedgerCount is that of the last followLedgers.
+	followedLedgerCount int
+}
+
+// followLedgers starts the tasks for each ledger that t.settings has added. The caller holds t.mutex.
+func (t *driverTerm) followLedgers() {
+	for ; t.followedLedgerCount < t.settings.LedgerCount; t.followedLedgerCount++ {
+		go t.followNotices(uint32(t.followedLedgerCount + 1))
+		go t.probeQuorum(uint32(t.followedLedgerCount + 1))
+	}
 }
 
 // startDriver resumes the inherited cycles before any newer one. Meanwhile the replica applies the
@@ -41,10 +51,7 @@ type driverTerm struct {
 func (t *driverTerm) startDriver() {
 	driverConfig := t.role.environment.buildCoordinatorConfig(t.settings)
 	t.mutex.Lock()
-	for ledger := range uint32(len(driverConfig.Ledgers)) {
-		go t.followNotices(ledger + 1)
-		go t.probeQuorum(ledger + 1)
-	}
+	t.followLedgers()
 	t.driver = driver.New(driverConfig, t.inherited, t.standby, t.role.getNowMS())
 	t.inherited, t.standby = coordinator.Changes{}, driver.Standby{}
 	output := t.driver.Advance(t.role.getNowMS())
@@ -58,6 +65,7 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	if settings := t.role.environment.GetSettings(); settings != t.settings {
 		t.settings = settings
 		t.driver.SetConfig(t.role.environment.buildCoordinatorConfig(settings))
+		t.followLedgers()
 	}
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)

@@ -3,6 +3,7 @@ package driver
 import (
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -47,12 +48,25 @@ type LedgerConfig struct {
 	CommitDelay time.Duration
 }
 
-// SetConfig replaces the settings of a running Driver, which must keep its
+// SetConfig replaces the settings of a running Driver, which may add
 // ledgers. Cycles in flight keep their terms.
 func (d *Driver) SetConfig(config Config) {
 	d.config, d.policy, d.settingsRetryMS = config, config.buildPolicy(), d.nowMS
-	for index, target := range d.configuredLinks {
-		target.commitDelayMS = config.Ledgers[index].CommitDelay.Milliseconds()
+	d.configureLinks(&d.committed)
+}
+
+// configureLinks gives each ledger of d.config a link. A new one continues from what the shard has committed.
+func (d *Driver) configureLinks(committed *coordinator.Changes) {
+	ledgerCount := len(d.config.Ledgers)
+	for index, ledger := range d.config.Ledgers {
+		target := &d.links[index+1]
+		if index == len(d.configuredLinks) {
+			target.version = committed.Version
+			target.health = newHealth(ledgerCount, coordinator.GetCondition(committed.Admission, target.ledger), committed.TimeMS, d.nowMS)
+			d.configuredLinks = append(d.configuredLinks, target)
+		}
+		target.commitDelayMS = ledger.CommitDelay.Milliseconds()
+		target.health.lagsMS = append(target.health.lagsMS, make([]int64, max(ledgerCount-len(target.health.lagsMS), 0))...)
 	}
 }
 

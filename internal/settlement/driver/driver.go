@@ -107,13 +107,7 @@ func New(config Config, initial coordinator.Changes, standby Standby, nowMS int6
 	for ledger := range d.links {
 		d.links[ledger] = link{ledger: uint32(ledger), health: health{isUnavailable: true}}
 	}
-	for index, ledger := range config.Ledgers {
-		target := &d.links[index+1]
-		target.commitDelayMS, target.version = ledger.CommitDelay.Milliseconds(), initial.Version
-		target.health = newHealth(len(config.Ledgers), coordinator.GetCondition(initial.Admission, target.ledger), initial.TimeMS,
-			nowMS)
-		d.configuredLinks = append(d.configuredLinks, target)
-	}
+	d.configureLinks(&initial)
 	d.HandleChanges(initial, nowMS)
 	d.startTakeover()
 	// An ordered attempt would otherwise find its position one commit at a time.

@@ -425,3 +425,17 @@ func TestLostSubmissionIDIsFoundByTheHashlockOnItsLedgers(t *testing.T) {
 		t.Errorf("submission_id=%q, expected cycle", id)
 	}
 }
+
+func TestRunningDriverSettlesOnAnAddedLedger(t *testing.T) {
+	c := newLossCluster(t)
+	earlier := c.config
+	earlier.Ledgers = earlier.Ledgers[:1]
+	c.shard.EndChanges()
+	c.driver = driver.New(earlier, c.shard.BeginChanges(nil), driver.Standby{}, c.nowMS)
+	c.runFor(5 * time.Second)
+	c.driver.SetConfig(c.config)
+	c.runFor(time.Second)
+	c.submitCycle(lossSubmission)
+	c.runFor(5 * time.Second)
+	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_SETTLED)
+}
