@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -17,6 +18,10 @@ import (
 
 // checkFence returns why the replica id is fenced, and what the operator can do about it, or nil.
 func checkFence(id config.NodeID, status *pb.MemberStatus) error {
+	// A successor runs, so no command can start it, replace it or continue without it.
+	silentIDs := slices.DeleteFunc(slices.Clone(status.AwaitedMemberIds), func(memberID uint64) bool {
+		return slices.Contains(status.ReplacedMemberIds, memberID)
+	})
 	switch {
 	case status.AwaitsBootstrap && status.LastIndex > 0:
 		return errors.New(`restored, and fenced until "cervane cluster bootstrap"`)
@@ -28,9 +33,9 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 	case status.DataLoss != "":
 		return fmt.Errorf(`fenced because the group has lost data (%s); bring its disks back, `+
 			`or run "cervane cluster accept-loss %s"`, status.DataLoss, id.GetGroupName())
-	case status.AwaitedWrites != nil:
+	case status.AwaitedWrites != nil && len(silentIDs) > 0:
 		var names []string
-		for _, memberID := range status.AwaitedMemberIds {
+		for _, memberID := range silentIDs {
 			names = append(names, config.NodeID{Role: id.Role, Group: id.Group, Member: uint32(memberID)}.String())
 		}
 		if status.DependsOnProvenCopy {
