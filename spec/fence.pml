@@ -1,5 +1,5 @@
 /* One replicated group whose members restart with old disks, after
- * internal/replication/replica/core/fence.go, survey.go, voting_record.go and exclusion.go.
+ * internal/replication/replica/core/fence.go, survey.go, voting_record.go, sealed_record.go and exclusion.go.
  *
  * The logs share one tree of entries, and a log is the index of its last entry.
  * A message takes effect in one step, but a candidate keeps the votes and a
@@ -84,6 +84,18 @@
 #ifndef HAS_STALE_RECORD
 #define HAS_STALE_RECORD 0
 #endif
+/* With HAS_SEAL, member 1 can seal its record once, with any peer as the guarantor. Any later reboot can find that copy. */
+#ifndef HAS_SEAL
+#define HAS_SEAL 0
+#endif
+/* The search fails if a member takes part from a sealed record after a reboot, without an answer of every peer. */
+#ifndef FORBIDS_SEALED_START
+#define FORBIDS_SEALED_START 0
+#endif
+/* With HAS_MOVE, member 1 can export its record once. The target of that move imports it, or the source reclaims it. */
+#ifndef HAS_MOVE
+#define HAS_MOVE 0
+#endif
 #ifndef FLAW
 #define FLAW 0
 #endif
@@ -101,6 +113,9 @@
 #define RECORD_OMITS_COMMIT 12
 #define RECORD_OMITS_TERM 13
 #define WITHDRAW_ACTIVE_SUCCESSOR 14
+#define ANY_PEER_ACCEPTS_SEAL 15
+#define SEAL_KEEPS_ID 16
+#define SOURCE_KEEPS_RECORD 17
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -133,9 +148,12 @@ typedef Record {
   /* term is 0 while the member's own term stands for it. */
   byte term;
   byte acknowledged;
-  byte peer_ids[MEMBER_COUNT + 1]
+  byte peer_ids[MEMBER_COUNT + 1];
+  /* sealed_id is 0 without a seal. */
+  byte sealed_id;
+  byte guarantor
 }
-Record stale_record;
+Record stale_record, sealed_record, exported_record;
 byte stale_member;
 byte reboot_count;
 
@@ -182,7 +200,7 @@ byte restart_count;
 byte damaged;
 /* connected has a bit for each member of a majority whose members hear each other and do not restart. */
 byte connected;
-bool has_checked_liveness, has_replaced;
+bool has_checked_liveness, has_replaced, has_moved;
 byte predecessor_last, predecessor_term, copy_last;
 hidden byte member_id, count, best, skipped, eligible;
 hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
@@ -204,8 +222,12 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define LATER_LOG(a, b) (COVERS(a, b) -> a : b)
 #define MAX(a, b) (a > b -> a : b)
 #define IS_RECORD_CURRENT(member) (!member.is_fenced || member.required_term != 0)
+#define ACCEPTS_SEAL(receiver, sender) (HAS_SEAL && members[sender].record.sealed_id != 0 && \
+  members[receiver].record.peer_ids[sender] == members[sender].record.sealed_id && \
+  (members[sender].record.guarantor == receiver || FLAW == ANY_PEER_ACCEPTS_SEAL))
 #define OBSERVE_RECORD_ID(receiver, sender) members[receiver].record.peer_ids[sender] = \
-  (IS_RECORD_CURRENT(members[sender]) || members[receiver].record.peer_ids[sender] == members[sender].record.id -> \
+  (IS_RECORD_CURRENT(members[sender]) || members[receiver].record.peer_ids[sender] == members[sender].record.id || \
+    ACCEPTS_SEAL(receiver, sender) -> \
     members[sender].record.id : 0)
 #define IS_RECORD_CONFIRMED (HAS_RECORDS && \
   (2 * (1 + COUNT(M.confirmers)) > MEMBER_COUNT || FLAW == TRUST_UNCONFIRMED_RECORD && M.answered != 0))
@@ -327,9 +349,11 @@ inline select_skipped() {
 inline start_participation() {
   if
   :: M.required_term == 0 ->
+     is_fence_allowed = !FORBIDS_SEALED_START || M.record.sealed_id == 0 || reboot_count == 0 || (M.answered | BIT(m)) == ALL_MEMBERS;
+     assert(is_fence_allowed);
      RAISE_TERM(M, M.highest_term);
      RAISE_TERM(M, M.record.term);
-     M.required_term = M.term + 1; M.record.term = 0;
+     M.required_term = M.term + 1; M.record.term = 0; M.record.sealed_id = 0; M.record.guarantor = 0;
      if
      :: FORBIDDEN_FENCED_COUNT <= MEMBER_COUNT && (M.answered | BIT(m)) != ALL_MEMBERS ->
         for (member_id : 1 .. MEMBER_COUNT) {
@@ -387,6 +411,7 @@ inline forget_lost_commits() {
 
 inline copy_record(destination, source) {
   destination.id = source.id; destination.term = source.term; destination.acknowledged = source.acknowledged;
+  destination.sealed_id = source.sealed_id; destination.guarantor = source.guarantor;
   for (member_id : 1 .. MEMBER_COUNT) {
     destination.peer_ids[member_id] = source.peer_ids[member_id]
   }
@@ -401,7 +426,35 @@ inline lose_record() {
   for (member_id : 1 .. MEMBER_COUNT) {
     M.record.peer_ids[member_id] = 0
   }
-  M.record.id = 1 + reboot_count; M.record.term = 0; M.record.acknowledged = 0
+  M.record.id = 1 + reboot_count; M.record.term = 0; M.record.acknowledged = 0; M.record.sealed_id = 0; M.record.guarantor = 0
+}
+
+/* seal_record stops the member. SEALED_RUN_ID is the ID of a next run that finds the record in memory. */
+#define SEALED_RUN_ID 100
+inline seal_record() {
+  restart_member(); restart_count--;
+  sealed_record.term = M.record.term; sealed_record.acknowledged = M.record.acknowledged;
+  sealed_record.sealed_id = M.record.id; sealed_record.guarantor = p;
+  if
+  :: FLAW != SEAL_KEEPS_ID -> M.record.sealed_id = M.record.id; M.record.guarantor = p; M.record.id = SEALED_RUN_ID
+  :: else
+  fi
+}
+
+/* load_sealed_record is a reboot with a disk that has the copy. Unless that disk is rolled back, the log is the latest. */
+inline load_sealed_record() {
+  lose_record();
+  M.record.term = sealed_record.term; M.record.acknowledged = sealed_record.acknowledged;
+  M.record.sealed_id = sealed_record.sealed_id; M.record.guarantor = sealed_record.guarantor
+}
+
+/* export_record stops the member for a move. The source can run again before the move is decided, if its disk is rolled back. */
+inline export_record() {
+  has_moved = true; restart_member(); restart_count--; copy_record(exported_record, M.record);
+  if
+  :: FLAW != SOURCE_KEEPS_RECORD -> lose_record()
+  :: else
+  fi
 }
 
 /* A majority without logs stays fenced by a rule that is not modelled, so a second disk is rolled back but not wiped. */
@@ -442,6 +495,9 @@ end:
   :: LOAD_ARCHIVE_COPY(1) :: LOAD_ARCHIVE_COPY(committed)
   :: d_step { CHANGES_RELEASE && HAS_JUST_RESTARTED -> M.is_old = !M.is_old }
   :: d_step { HAS_JUST_RESTARTED && reboot_count < MAX_REBOOT_COUNT -> lose_record() }
+  :: d_step { HAS_JUST_RESTARTED && reboot_count < MAX_REBOOT_COUNT && m == 1 && sealed_record.sealed_id != 0 -> load_sealed_record() }
+  :: d_step { HAS_MOVE && m == 1 && !has_moved && !IS_CONNECTED(m) -> export_record() }
+  :: d_step { HAS_JUST_RESTARTED && m == 1 && exported_record.id != 0 -> copy_record(M.record, exported_record); exported_record.id = 0 }
   :: d_step { HAS_JUST_RESTARTED && stale_member == m -> copy_record(M.record, stale_record); stale_member = 0 }
   :: d_step { M.is_fenced && M.required_term == 0 && IS_RECORD_CONFIRMED -> resume_from_record() }
   :: ROLL_BACK(0) :: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4) :: ROLL_BACK(5) :: ROLL_BACK(6)
@@ -476,6 +532,7 @@ end:
        CAN_APPEND && M.is_old && p >= FIRST_SUSPENDABLE && !IS_CONNECTED(p) && entries[M.last].standing == INCLUDED ->
        APPEND_ENTRY(p, SUSPENDED)
      }
+  :: d_step { HAS_SEAL && m == 1 && sealed_record.sealed_id == 0 && IS_RECORD_CURRENT(M) && !IS_CONNECTED(m) -> seal_record() }
   :: d_step { p == MEMBER_COUNT && M.skipped_peer_term == UNKNOWN_TERM -> M.skipped_peer_term = P.term + 1 }
   :: d_step { CAN_SEND_APPEND -> receive_append() }
   :: d_step { CAN_GAIN_VOTE -> receive_vote_request() }

@@ -141,12 +141,17 @@ func (d *Deployment) StartMachine(host string) error {
 }
 
 // KillMachine ends the daemon of each host with SIGKILL, and so its nodes.
-func (d *Deployment) KillMachine(hosts ...string) {
+func (d *Deployment) KillMachine(hosts ...string) { d.endDaemons(hosts, false) }
+
+// ShutDownMachine ends the daemon of each host with SIGTERM, and waits for its nodes.
+func (d *Deployment) ShutDownMachine(hosts ...string) { d.endDaemons(hosts, true) }
+
+func (d *Deployment) endDaemons(hosts []string, isGraceful bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, host := range hosts {
 		if process := d.processes[host]; process != nil {
-			process.EndSupervision(false)
+			process.EndSupervision(isGraceful)
 			delete(d.processes, host)
 		}
 	}

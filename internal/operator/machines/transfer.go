@@ -27,6 +27,8 @@ const (
 type DirectorySender struct {
 	Directory, NodeName string
 	Move                *pb.NodeMove
+	// VotingRecord accompanies the final copy.
+	VotingRecord []byte
 	// sent has the files that the target has unchanged while their size and modification time stay.
 	sent map[string]fileVersion
 }
@@ -44,7 +46,7 @@ func (s *DirectorySender) SendChanges(ctx context.Context, connection grpc.Clien
 	}
 	previous, sent := s.sent, map[string]fileVersion{}
 	s.sent = nil
-	manifest := &pb.CopyManifest{FileSizes: map[string]int64{}, IsFinal: isFinal}
+	manifest := &pb.CopyManifest{FileSizes: map[string]int64{}, IsFinal: isFinal, VotingRecord: s.VotingRecord}
 	visit := func(path string, entry fs.DirEntry) error {
 		if entry.IsDir() {
 			manifest.Directories = append(manifest.Directories, path)

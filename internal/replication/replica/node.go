@@ -43,6 +43,8 @@ type Node struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 	done    chan struct{}
+	// isShutdown is set by StopForShutdown.
+	isShutdown atomic.Bool
 	// err is the failure that stopped the member. It is set before done closes.
 	err error
 
@@ -306,6 +308,9 @@ func (n *Node) shutDown() {
 	closeErr := n.store.Close()
 	if n.quarantineIfCorrupt(cause) && errors.Is(cause, core.ErrSupersededHistory) {
 		n.discardSupersededBounds()
+	}
+	if errors.Is(cause, errStopped) && n.isShutdown.Load() {
+		closeErr = errors.Join(closeErr, n.sealVotingRecord())
 	}
 	n.err = errors.Join(closeErr, n.records.closeFile())
 	if errors.Is(cause, ErrRebuilt) {

@@ -39,6 +39,7 @@ type recordPayload struct {
 	Clock  recordedClock
 	// CommittedIndex counts only if CommittedTerm is the header's, because release 0.5.0 keeps a payload that it does not update.
 	CommittedTerm, CommittedIndex uint64
+	Seal                          core.Seal
 }
 
 // recordFile holds a recordHeader, the absolute path of the member's data directory, optionally a zero byte and
@@ -73,6 +74,10 @@ func readRecordWithPayload(path string) (record core.VotingRecord, directory str
 		return record, "", nil
 	}
 	data, _ := os.ReadFile(path)
+	return decodeRecord(data)
+}
+
+func decodeRecord(data []byte) (record core.VotingRecord, directory string, payload []byte) {
 	var header recordHeader
 	recordBytes, end := binary.Size(header), len(data)-crc32.Size
 	if end < recordBytes || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
@@ -94,6 +99,7 @@ func (c *Config) openRecordFile() *recordFile {
 	if c.RecordPath == "" {
 		return nil
 	}
+	c.loadSealedRecord()
 	// A group with a permit is new or restored, and has none of the commits.
 	records, err := createRecordFile(c.RecordPath, c.Directory, nil, c.Permit != PermitNone)
 	if err != nil {
@@ -101,14 +107,20 @@ func (c *Config) openRecordFile() *recordFile {
 			"path", c.RecordPath, "error", err)
 		return nil
 	}
+	records.decodePayload()
+	return records
+}
+
+// decodePayload completes f.stored, and sets the other fields that a replica's payload has.
+func (f *recordFile) decodePayload() {
 	var payload recordPayload
 	// The padding makes the size sufficient.
-	_, _ = binary.Decode(slices.Concat(records.payload, make([]byte, binary.Size(payload))), binary.LittleEndian, &payload)
-	if payload.CommittedTerm == records.stored.Committed.Term {
-		records.stored.Committed.Index = payload.CommittedIndex
+	_, _ = binary.Decode(slices.Concat(f.payload, make([]byte, binary.Size(payload))), binary.LittleEndian, &payload)
+	if payload.CommittedTerm == f.stored.Committed.Term {
+		f.stored.Committed.Index = payload.CommittedIndex
 	}
-	records.initialCommit, records.served, records.clock = records.stored.Committed, payload.Served, payload.Clock
-	return records
+	f.stored.Seal = payload.Seal
+	f.initialCommit, f.served, f.clock = f.stored.Committed, payload.Served, payload.Clock
 }
 
 // createRecordFile keeps the record of an existing file of dataDirectory, unless discardsRecord is set. With that
@@ -138,8 +150,8 @@ func createRecordFile(path, dataDirectory string, payload []byte, discardsRecord
 	return records, nil
 }
 
-func (f *recordFile) writeRecord(record core.VotingRecord) error {
-	previousBytes := len(f.buffer)
+// encodeRecord returns the content of the file, and overwrites f.buffer.
+func (f *recordFile) encodeRecord(record core.VotingRecord) []byte {
 	// Append has no failing path for a value of a fixed size.
 	data, _ := binary.Append(f.buffer[:0], binary.LittleEndian, &recordHeader{
 		ID: record.ID, Term: record.Term, LogTerm: record.LogTerm, LogIndex: record.LogIndex,
@@ -150,7 +162,12 @@ func (f *recordFile) writeRecord(record core.VotingRecord) error {
 	if f.payload != nil {
 		data = append(append(data, 0), f.payload...)
 	}
-	f.buffer, f.stored = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), record
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func (f *recordFile) writeRecord(record core.VotingRecord) error {
+	previousBytes := len(f.buffer)
+	f.buffer, f.stored = f.encodeRecord(record), record
 	if _, err := f.file.WriteAt(f.buffer, 0); err != nil || len(f.buffer) == previousBytes {
 		return err
 	}
@@ -159,10 +176,15 @@ func (f *recordFile) writeRecord(record core.VotingRecord) error {
 
 // writeReplicaRecord is writeRecord with a recordPayload.
 func (f *recordFile) writeReplicaRecord(record core.VotingRecord) error {
+	f.encodePayload(record)
+	return f.writeRecord(record)
+}
+
+func (f *recordFile) encodePayload(record core.VotingRecord) {
 	f.payload, _ = binary.Append(f.payload[:0], binary.LittleEndian, &recordPayload{
 		Served: f.served, Clock: f.clock, CommittedTerm: record.Committed.Term, CommittedIndex: record.Committed.Index,
+		Seal: record.Seal,
 	})
-	return f.writeRecord(record)
 }
 
 func (f *recordFile) closeFile() error {

@@ -87,7 +87,7 @@ func runEnvironment(ctx context.Context, options Options) error {
 	}
 	<-environment.ctx.Done()
 	failure := context.Cause(environment.ctx)
-	if ctx.Err() != nil || errors.Is(failure, errStopRequested) {
+	if environment.isTerminated = ctx.Err() != nil; environment.isTerminated || errors.Is(failure, errStopRequested) {
 		failure = nil
 	}
 	return errors.Join(failure, environment.shutDown())
@@ -108,7 +108,10 @@ func (e *Environment) startNode() error {
 		return err
 	}
 	e.serveMonitoring(metricsListener)
-	if !e.ID.Role.IsReplicated() && e.ID.Role != config.RoleArchive {
+	awaitsGroup := !e.ID.Role.IsReplicated() && e.ID.Role != config.RoleArchive
+	if awaitsGroup {
+		// Every group may have moved since the cluster file was written.
+		e.Go("reload configuration", e.reloadPeriodically)
 		if err := e.serveEarlyCallsDuring(e.followSettings); err != nil {
 			return err
 		}
@@ -134,7 +137,9 @@ func (e *Environment) startNode() error {
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
 	e.Go("save witnessed commits", e.witness.SavePeriodically)
-	e.Go("reload configuration", e.reloadPeriodically)
+	if !awaitsGroup {
+		e.Go("reload configuration", e.reloadPeriodically)
+	}
 	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
 	return nil
 }

@@ -66,7 +66,12 @@ func (e *Environment) StartReplica(
 	}
 	member.Register(e.Server)
 	e.addStages(member.ListStages)
-	e.OnShutdown(member.Stop)
+	e.OnShutdown(func() error {
+		if e.isTerminated {
+			return member.StopForShutdown()
+		}
+		return member.Stop()
+	})
 	e.Go("replica", func(ctx context.Context) error {
 		select {
 		case <-member.Done():

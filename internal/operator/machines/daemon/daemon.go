@@ -76,6 +76,8 @@ type daemon struct {
 
 	// incomingMoves holds the ID of each move whose copy a call is writing.
 	incomingMoves sync.Map
+	// incomingRecords holds, by move ID, the voting record of each complete copy that no node has taken.
+	incomingRecords sync.Map
 }
 
 // Run returns when ctx ends and every node has stopped, or if the daemon cannot start.

@@ -37,8 +37,8 @@ type copier struct {
 	moveID uint64
 	cancel context.CancelFunc
 	done   chan struct{}
-	// stopRequests receives the function that stops the node, once.
-	stopRequests chan func(isGraceful bool)
+	// stopRequests receives the function that stops the node and exports its voting record, once.
+	stopRequests chan func() (votingRecord []byte)
 	isFinal      bool
 
 	copiedPhase atomic.Int32
@@ -72,14 +72,24 @@ func (d *daemon) followMove(state *machines.State, assigned config.Node, node *m
 	}
 	if node.copier == nil {
 		ctx, cancel := context.WithCancel(d.ctx)
-		started := &copier{moveID: move.MoveId, cancel: cancel, done: make(chan struct{}), stopRequests: make(chan func(bool), 1)}
+		started := &copier{moveID: move.MoveId, cancel: cancel, done: make(chan struct{}), stopRequests: make(chan func() []byte, 1)}
 		sender := &machines.DirectorySender{Directory: dataDirectory, NodeName: assigned.ID.String(), Move: move}
 		node.copier = started
 		d.tasks.Go(func() { started.copyUntilFinal(ctx, state.GetEndpoint(move.TargetHost), d.key, sender) })
 	}
 	if move.Phase == pb.MovePhase_MOVE_PHASE_STOPPED && !node.copier.isFinal {
 		node.copier.isFinal = true
-		node.copier.stopRequests <- node.stop
+		stop := node.stop
+		node.copier.stopRequests <- func() []byte {
+			if stop != nil {
+				stop(true)
+			}
+			record, err := exportRecord(getRecordPath(state, assigned), state.GetVersion())
+			if err != nil {
+				d.Logger.Warn("a replica moves without its voting record", "node", assigned.ID.String(), "error", err)
+			}
+			return record
+		}
 		node.stop = nil
 	}
 	return node.copier.isFinal
@@ -91,9 +101,7 @@ func (c *copier) copyUntilFinal(ctx context.Context, target machines.Endpoint, k
 	stopIfRequested := func() {
 		select {
 		case stop := <-c.stopRequests:
-			if isFinal = true; stop != nil {
-				stop(true)
-			}
+			isFinal, sender.VotingRecord = true, stop()
 		default:
 		}
 	}
@@ -169,6 +177,9 @@ func (d *daemon) ReceiveFiles(stream pb.MachineService_ReceiveFilesServer) error
 			err = applyManifest(directory, manifest)
 		}
 		if err == nil && manifest.IsFinal {
+			if len(manifest.VotingRecord) > 0 {
+				d.incomingRecords.Store(header.Move.MoveId, manifest.VotingRecord)
+			}
 			err = atomicfile.Write(filepath.Join(directory, machines.GenerationFileName), describeGeneration(d.file.ClusterID, header.Move.Generation))
 		}
 		if err != nil {

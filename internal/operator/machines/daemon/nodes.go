@@ -241,6 +241,7 @@ func (d *daemon) followNode(state *machines.State, assigned config.Node, node *m
 	}
 	isComplete, err := d.prepareCredentials(state, assigned, node)
 	if isStopped := d.followMove(state, assigned, node, file.DataDirectory); isComplete && !isStopped && d.mayStartNodes && node.stop == nil {
+		err = errors.Join(err, reclaimRecord(getRecordPath(state, assigned), state.GetVersion()))
 		node.stop = d.StartNode(node.getNodeFile())
 	}
 	return err
@@ -273,6 +274,9 @@ func (d *daemon) prepareData(state *machines.State, assigned config.Node, dataDi
 		if err := d.retireData(dataDirectory, generation); err != nil {
 			return err
 		}
+	}
+	if hasCopy {
+		d.importRecord(state, assigned, state.Moves[assigned.ID.String()], dataDirectory)
 	}
 	if replacement := state.GetReplacement(assigned); replacement.GetIsWithdrawn() {
 		copyDirectory, hasCopy = findRetiredData(dataDirectory, describeGeneration(state.Cluster.ID, replacement.PredecessorGeneration))

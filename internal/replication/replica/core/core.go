@@ -100,6 +100,10 @@ type peer struct {
 	incarnation uint64
 	// recordID is the peer's element of VotingRecord.PeerRecordIDs.
 	recordID uint64
+	// sealedRecordID is the last recordID that a Seal has ended.
+	sealedRecordID uint64
+	// confirmedRecordAt is the time of the peer's last confirmation of this member's record, or 0.
+	confirmedRecordAt time.Duration
 	// isRecordCovered is the result of hasRecordedLog for the peer's last question.
 	isRecordCovered bool
 	// answer is the peer's answer in the fence's current survey.
@@ -310,6 +314,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		LeaderId:            c.state.Lead,
 		Fenced:              c.IsFenced(),
 		AwaitedMemberIds:    c.selectAwaited().listIDs(),
+		ReplacedMemberIds:   (c.selectAwaited() & c.selectReplaced()).listIDs(),
 		AwaitedWrites:       c.getAwaitedWrites(),
 		AwaitsPredecessor:   c.awaitsPredecessor(),
 		DependsOnProvenCopy: c.IsFenced() && c.dependsOnProvenCopy(),

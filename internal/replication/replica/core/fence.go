@@ -117,7 +117,7 @@ func (c *Core) buildQuestion(receiver *peer) *pb.MemberReport {
 	question := &pb.MemberReport{
 		AskerIncarnation: c.fence.incarnation, AskedAtNs: int64(c.now.Monotonic),
 		RequestsThrottling: c.backlog.requestsThrottling, RequiredTerm: receiver.getKnownRequiredTerm(),
-		RecordId: c.voting.id, IsRecordCurrent: c.isRecordCurrent(),
+		RecordId: c.voting.id, IsRecordCurrent: c.isRecordCurrent(), SealedRecordId: c.getSealedRecordID(receiver),
 	}
 	if !c.fence.isLifted {
 		question.RequiredTerm = max(question.RequiredTerm, c.fence.requiredTerm)
@@ -155,6 +155,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		}
 		sender.answeredAt = c.now.Monotonic
 		sender.observeAnsweredTerm(report)
+		c.observeRecordConfirmation(sender, report)
 		if !c.fence.isLifted {
 			c.recordAnswer(sender, report)
 		}

@@ -27,6 +27,7 @@ type VotingRecord struct {
 	PeerRecordIDs [maxMemberCount]uint64
 	// Generations is set by the driver. It keeps a replaced peer from confirming the record.
 	Generations Generations
+	Seal        Seal
 }
 
 // Generations holds, by member ID - 1, the latest known generation of each member.
@@ -71,6 +72,7 @@ func (c *Core) GetVotingRecord() VotingRecord {
 	record := VotingRecord{
 		ID: c.voting.id, Term: max(c.hardState.GetTerm(), c.voting.earlierTerm),
 		LogTerm: log.term, LogIndex: log.index, Committed: c.getCommitBound().Merge(c.voting.committed),
+		Seal: c.getPendingSeal(),
 	}
 	for _, other := range c.peers {
 		record.PeerRecordIDs[other.id-1] = other.recordID
@@ -133,8 +135,12 @@ func (c *Core) isRecordCurrent() bool {
 // it has heard this member, so the record that it has outdated is never confirmed.
 func (p *peer) observeRecordID(report *pb.MemberReport) {
 	switch {
+	case p.sealedRecordID != 0 && report.GetRecordId() == p.sealedRecordID:
+		// The report was delayed since before the peer's shutdown.
 	case report.GetIsRecordCurrent():
 		p.recordID = report.GetRecordId()
+	case p.recordID != 0 && report.GetSealedRecordId() == p.recordID:
+		p.sealedRecordID, p.recordID = p.recordID, report.GetRecordId()
 	case report.GetRecordId() != p.recordID:
 		p.recordID = 0
 	}
