@@ -148,6 +148,9 @@ func (a *Access) SetDrained(ctx context.Context, name string, isDrained bool) (h
 		machine.IsDrained = isDrained
 		next.Cluster.SetMachine(machine)
 		if !isDrained {
+			if record := next.Machines[machine.Host]; record != nil {
+				record.SuccessorHost = ""
+			}
 			return nil
 		}
 		return next.BeginDrain(machine.Host)

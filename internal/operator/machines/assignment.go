@@ -1,6 +1,7 @@
 package machines
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -63,9 +64,11 @@ func (s *State) GetReplacement(node config.Node) *pb.Replacement {
 }
 
 // AssignDrainTarget is AssignSuccessor on the best machine that isAvailable accepts. A node that has a machine apart from its
-// peers and copies keeps one. It fails rather than leave a site whose machine is only unavailable.
+// peers and copies keeps one. It fails rather than leave a site whose machine is only unavailable. It takes
+// a second spare only for a node that the first cannot hold, so that one remains for a repair.
 func (s *State) AssignDrainTarget(id config.NodeID, isAvailable func(config.Machine) bool) (host string, err error) {
-	sharesSource := s.Machines[s.FindNode(id).GetHost()].GetHadRedundantNodes()
+	source := s.Machines[s.FindNode(id).GetHost()]
+	sharesSource := source.GetHadRedundantNodes()
 	isSuitable := func(machine config.Machine) bool {
 		return s.HasJoined(machine.Host) && (sharesSource || !s.hasRedundantNode(id, machine.Host))
 	}
@@ -78,6 +81,15 @@ func (s *State) AssignDrainTarget(id config.NodeID, isAvailable func(config.Mach
 	})
 	if err != nil {
 		return "", fmt.Errorf("machine %s could take %s, but is unavailable", best.Host, id)
+	}
+	if target, _ := s.Cluster.GetMachine(host); len(s.Cluster.ListNodesOn(host)) == 0 && source != nil {
+		isFirstSpare := func(machine config.Machine) bool {
+			return machine.Host == source.SuccessorHost && machine.Site == target.Site && isSuitable(machine) && isAvailable(machine)
+		}
+		if _, err := placement.ChooseHost(s.Cluster, id, isFirstSpare); err == nil {
+			host = source.SuccessorHost
+		}
+		source.SuccessorHost = cmp.Or(source.SuccessorHost, host)
 	}
 	return host, s.AssignSuccessor(id, host)
 }

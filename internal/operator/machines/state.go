@@ -210,8 +210,16 @@ func (s *State) ListHosts() []string { return slices.Sorted(maps.Keys(s.Machines
 func (s *State) ListVoters() []string { return s.listShardHosts(s.Cluster.Settings.ReplicaCount) }
 
 // ListControllers returns the hosts that hold every secret. They are the fewest of which each majority includes one.
+// The source of such a replica's move stays one until that has ended, because it may have the secrets' only copy.
 func (s *State) ListControllers() []string {
-	return s.listShardHosts(s.Cluster.Settings.ReplicaCount/2 + 1)
+	replicaCount := s.Cluster.Settings.ReplicaCount/2 + 1
+	hosts := s.listShardHosts(replicaCount)
+	for _, replica := range s.Cluster.ListNodes(config.RoleCoordinator, 1)[:replicaCount] {
+		if source := s.Moves[replica.ID.String()].GetSourceHost(); s.HasJoined(source) && !slices.Contains(hosts, source) {
+			hosts = append(hosts, source)
+		}
+	}
+	return hosts
 }
 
 func (s *State) listShardHosts(replicaCount int) (hosts []string) {

@@ -30,6 +30,7 @@ func (p *plan) planMoves() {
 		}
 		p.isChanged, move.Phase = true, phase
 		if phase == pb.MovePhase_MOVE_PHASE_ASSIGNED {
+			move.SourceHost = node.GetHost()
 			changed := p.next.Clone()
 			if changed.AssignSuccessor(id, move.TargetHost) == nil {
 				route := fmt.Sprintf("from %s to %s", node.GetHost(), move.TargetHost)
@@ -128,6 +129,7 @@ func (p *plan) startMoves() {
 			continue
 		}
 		p.isChanged = true
+		p.next.Machines[source.Host].SuccessorHost = projected.Machines[source.Host].SuccessorHost
 		p.next.Moves[node.ID.String()] = &pb.NodeMove{
 			MoveId: rand.Uint64(), Phase: pb.MovePhase_MOVE_PHASE_COPYING, TargetHost: target, Generation: node.Generation + 1,
 		}

@@ -16,10 +16,15 @@ import (
 // createObservation returns a healthy cluster of two ledgers. a1, b1 and c1 have its replicas, b2 its log archive, and a2
 // and c2 are spares. Replica M of each group is in site M.
 func createObservation(t *testing.T) observation {
-	settings, err := config.NewSettings("ledger_count=2", "finder_count=0", "repair_delay=1m")
+	return createObservationOn(t, "a1@a b1@b c1@c a2@a b2@b c2@c")
+}
+
+// createObservationOn places replica M of each group on the Mth of hosts, and the log archive on b2.
+func createObservationOn(t *testing.T, hosts string, overrides ...string) observation {
+	settings, err := config.NewSettings(append([]string{"ledger_count=2", "finder_count=0", "repair_delay=1m"}, overrides...)...)
 	require.NoError(t, err)
 	cluster := &config.Cluster{ID: "test", Settings: settings}
-	cluster.Machines, err = config.ParseMachines(strings.Fields("a1@a b1@b c1@c a2@a b2@b c2@c"))
+	cluster.Machines, err = config.ParseMachines(strings.Fields(hosts))
 	require.NoError(t, err)
 	o := observation{
 		View:  &machines.View{Statuses: map[string]*pb.MachineStatus{}},
@@ -275,6 +280,41 @@ func TestWithdrawalOfASuccessor(t *testing.T) {
 		if node.GetHost() != testCase.expectedHost || (next.GetReplacement(*node) == nil) != testCase.isEnded {
 			t.Errorf("%s: host=%s and replacement={%v}, expected host=%s and is_ended=%t",
 				testCase.name, node.GetHost(), next.GetReplacement(*node), testCase.expectedHost, testCase.isEnded)
+		}
+	}
+}
+
+func TestTwoSuccessorsOfFiveReplicasAreWithdrawnInTurn(t *testing.T) {
+	t.Parallel()
+	o := createObservationOn(t, "a1 b1 c1 d1 e1 b2 d2 e2", "replica_count=5")
+	for name, host := range map[string]string{"ledger-1-4": "d2", "ledger-1-5": "e2"} {
+		require.NoError(t, o.State.ReplaceNode(parseID(name), host))
+		o.nodes[parseID(name)] = &pb.NodeStatus{NotReadyReason: "fenced", AwaitsPredecessor: true}
+	}
+	for _, expected := range []string{"d1 e2", "d1 e1"} {
+		o.State = o.buildPlan().next
+		if actual := o.State.FindNode(parseID("ledger-1-4")).GetHost() + " " + o.State.FindNode(parseID("ledger-1-5")).GetHost(); actual != expected {
+			t.Fatalf("hosts=%q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestDrainTakesOneSpare(t *testing.T) {
+	t.Parallel()
+	o := createObservationOn(t, "a1 b1 c1 b2 s1 s2", "gateway_count=2")
+	o.State.Cluster.SetMachine(config.Machine{Host: "a1", IsDrained: true})
+	// The move of another gateway delays that of gateway-1 to a later plan.
+	o.State.Moves["gateway-2"] = &pb.NodeMove{Phase: pb.MovePhase_MOVE_PHASE_ASSIGNED}
+	o.nodes[parseID("gateway-2")].NotReadyReason = "starting"
+	o.State = o.buildPlan().next
+	delete(o.State.Moves, "gateway-2")
+	moves := o.buildPlan().next.Moves
+	if expected := len(o.State.Cluster.ListNodesOn("a1")); len(moves) != expected {
+		t.Fatalf("moves=%v, expected %d", moves, expected)
+	}
+	for name, move := range moves {
+		if move.TargetHost == "s2" {
+			t.Errorf("%s has target_host=s2, expected it to stay a spare", name)
 		}
 	}
 }

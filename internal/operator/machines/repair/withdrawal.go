@@ -27,9 +27,7 @@ func (p *plan) withdrawSuccessor(node config.Node) {
 	changed := p.next.Clone()
 	replacement := changed.GetReplacement(node)
 	machine, isListed := p.State.Cluster.GetMachine(replacement.PredecessorHost)
-	// The observation may be outdated. The withdrawal then loses the successor's log, and a group tolerates one such loss.
-	isReplaced := func(peer config.Node) bool { return p.State.GetReplacement(peer) != nil && !p.isReady(peer.ID) }
-	if replacement.IsWithdrawn || !isListed || !p.isAvailable(machine) || slices.ContainsFunc(p.listPeers(node.ID), isReplaced) ||
+	if replacement.IsWithdrawn || !isListed || !p.isAvailable(machine) || !p.mayWithdrawSuccessor(node.ID) ||
 		changed.AssignSuccessor(node.ID, machine.Host) != nil {
 		return
 	}
@@ -37,4 +35,19 @@ func (p *plan) withdrawSuccessor(node config.Node) {
 	delete(changed.Moves, node.ID.String())
 	p.next, p.isChanged, p.isRepair = changed, true, true
 	p.addDescription("moved %s back to its data on %s, which its group awaits", node.ID, machine.Host)
+}
+
+// mayWithdrawSuccessor allows for an outdated observation. The withdrawal then loses the successor's log, and a group
+// tolerates one such loss at a time, while its successors are a minority.
+func (p *plan) mayWithdrawSuccessor(id config.NodeID) bool {
+	successorCount := 1
+	for _, peer := range p.listPeers(id) {
+		if p.next.FindNode(peer.ID).Generation != peer.Generation {
+			return false
+		}
+		if p.State.GetReplacement(peer) != nil && !p.isReady(peer.ID) {
+			successorCount++
+		}
+	}
+	return successorCount == 1 || 2*successorCount < p.State.Cluster.Settings.ReplicaCount
 }
