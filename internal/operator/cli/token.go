@@ -331,7 +331,7 @@ func newTokenRevokeCommand() *cobra.Command {
 }
 
 func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.RevokeTokenResponse) error {
-	return printResult(s.command, response, func(writer io.Writer) {
+	err := printResult(s.command, response, func(writer io.Writer) {
 		switch {
 		case request.Participant == "":
 			fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
@@ -359,4 +359,9 @@ func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.Re
 				response.UnreachableLedgers)
 		}
 	})
+	if err == nil && response.IsIncomplete {
+		return errors.New("the revocation is in effect, but at most half of the ledgers have it, so a gateway that is cut off " +
+			"together with the others may still accept the token; repeat the command")
+	}
+	return err
 }

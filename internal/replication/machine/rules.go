@@ -262,7 +262,7 @@ const (
 	VersionDecisionVerdicts = 8
 	// VersionCaselessVaultAddresses: a vault's address pattern and excluded addresses match in any letter case.
 	VersionCaselessVaultAddresses = 8
-	// VersionTokenLimits: the registry applies pb.TokenRecords.max_subject_count.
+	// VersionTokenLimits: the registry applies pb.TokenRecords.is_by_member.
 	VersionTokenLimits = 8
 )
 

@@ -74,7 +74,7 @@ func (s *state) applyCommand(
 		}
 		history.Put([]byte(finishedCallKeyPrefix+kind.FinishCall), []byte{1})
 	case *pb.RegistryCommand_RecordTokens:
-		if err := s.tokens.checkSubjectCount(kind.RecordTokens); err != nil && entry.Version >= machine.VersionTokenLimits {
+		if err := s.tokens.checkIssueByMember(kind.RecordTokens); err != nil && entry.Version >= machine.VersionTokenLimits {
 			return &pb.RegistryResult{Error: err}
 		}
 		if entry.Version >= machine.VersionActors {

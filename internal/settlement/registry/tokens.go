@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/google/btree"
@@ -15,6 +16,10 @@ const (
 	// tokenPurgeIntervalMS separates the passes that drop expired tokens.
 	tokenPurgeIntervalMS = 3_600_000
 	tokenTreeDegree      = 32
+
+	// These bound the tokens that one member can issue, and so the records and the revocations that it can cause.
+	maxValidMemberTokens, maxRecordedMemberTokens = 100, 1000
+	participantScope                              = "participant"
 )
 
 // tokenTable holds the tokens that a gateway has issued or seen. Its records are replaced, never modified.
@@ -101,23 +106,36 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	}
 }
 
-// checkSubjectCount applies pb.TokenRecords.max_subject_count. A repeated record does not count against itself.
-func (t *tokenTable) checkSubjectCount(records *pb.TokenRecords) *pb.Error {
-	if records.GetMaxSubjectCount() == 0 || len(records.Tokens) != 1 || t.bySubject == nil || t.byID.Has(records.Tokens[0]) {
-		return nil
-	}
-	added, count := records.Tokens[0], 0
-	t.bySubject.AscendGreaterOrEqual(&pb.TokenRecord{Subject: added.Subject}, func(other *pb.TokenRecord) bool {
-		if other.Subject == added.Subject && other.Scope == added.Scope && other.Epoch == added.Epoch {
-			count++
+// CheckMemberTokens returns an error unless a member in epoch that has records may issue another token at timeMS.
+func CheckMemberTokens(records iter.Seq[*pb.TokenRecord], epoch uint64, timeMS int64) *pb.Error {
+	var validCount, recordCount int
+	for record := range records {
+		if record.Scope != participantScope || record.Epoch != epoch {
+			continue
 		}
-		return other.Subject == added.Subject
-	})
-	if count < int(records.MaxSubjectCount) {
+		if recordCount++; record.ExpiresAtMs > timeMS {
+			validCount++
+		}
+		if validCount >= maxValidMemberTokens || recordCount >= maxRecordedMemberTokens {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "participant=%q has token_count=%d of at most %d that are unexpired, "+
+				"revoked ones included, and %d of at most %d within their renewable_ms; an operator's revocation of the member ends them all",
+				record.Subject, validCount, maxValidMemberTokens, recordCount, maxRecordedMemberTokens)
+		}
+	}
+	return nil
+}
+
+// checkIssueByMember applies pb.TokenRecords.is_by_member. A repeated record does not count against itself.
+func (t *tokenTable) checkIssueByMember(records *pb.TokenRecords) *pb.Error {
+	if !records.GetIsByMember() || len(records.Tokens) != 1 || t.bySubject == nil || t.byID.Has(records.Tokens[0]) {
 		return nil
 	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"participant=%q has token_count=%d, and can issue none from %d on", added.Subject, count, records.MaxSubjectCount)
+	added := records.Tokens[0]
+	return CheckMemberTokens(func(yield func(*pb.TokenRecord) bool) {
+		t.bySubject.AscendGreaterOrEqual(&pb.TokenRecord{Subject: added.Subject}, func(other *pb.TokenRecord) bool {
+			return other.Subject == added.Subject && yield(other)
+		})
+	}, added.Epoch, records.SentAtMs)
 }
 
 func (t *tokenTable) countRecords() int {

@@ -6329,7 +6329,10 @@ type RevokeTokenResponse struct {
 	// As WriteResult.resent.
 	Resent bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
 	// For a participant: the member's present epoch, which a token that is signed without a gateway must have.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// At most half of the cluster's initial ledgers have recorded it, so a gateway that is cut off together with the others may
+	// still accept the token. Repeat the call.
+	IsIncomplete  bool `protobuf:"varint,7,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6404,6 +6407,13 @@ func (x *RevokeTokenResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *RevokeTokenResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // InjectFaultRequest has the fields of an entry of faults.json.
@@ -7032,14 +7042,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12 \n" +
 	"\vparticipant\x18\x03 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\xcb\x01\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\xf0\x01\n" +
 	"\x13RevokeTokenResponse\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12/\n" +
 	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x16\n" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xb9\x01\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12#\n" +
+	"\ris_incomplete\x18\a \x01(\bR\fisIncomplete\"\xb9\x01\n" +
 	"\x12InjectFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1f\n" +

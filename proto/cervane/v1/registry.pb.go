@@ -661,10 +661,10 @@ type TokenRecords struct {
 	Tokens []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The wall clock of the gateway that sends the command. From version 4, no record expires beyond that time.
 	SentAtMs int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
-	// With one token: the registry refuses it if it holds this many of the same subject, scope and epoch. 0 is no limit.
-	MaxSubjectCount uint32 `protobuf:"varint,41,opt,name=max_subject_count,json=maxSubjectCount,proto3" json:"max_subject_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With one token: its own member issues it, so the registry applies the limits on that member's tokens.
+	IsByMember    bool `protobuf:"varint,41,opt,name=is_by_member,json=isByMember,proto3" json:"is_by_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRecords) Reset() {
@@ -711,11 +711,11 @@ func (x *TokenRecords) GetSentAtMs() int64 {
 	return 0
 }
 
-func (x *TokenRecords) GetMaxSubjectCount() uint32 {
+func (x *TokenRecords) GetIsByMember() bool {
 	if x != nil {
-		return x.MaxSubjectCount
+		return x.IsByMember
 	}
-	return 0
+	return false
 }
 
 // TokensQuery selects one token by token_id, or else a page of those that expire after valid_at_ms.
@@ -1271,12 +1271,13 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x10TokenObservation\x12\x1f\n" +
 	"\vledger_mask\x18\x01 \x01(\x04R\n" +
 	"ledgerMask\x127\n" +
-	"\x18revocation_expires_at_ms\x18\x02 \x01(\x03R\x15revocationExpiresAtMs\"\x89\x01\n" +
+	"\x18revocation_expires_at_ms\x18\x02 \x01(\x03R\x15revocationExpiresAtMs\"\x7f\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\x12*\n" +
-	"\x11max_subject_count\x18) \x01(\rR\x0fmaxSubjectCount\"\xbf\x01\n" +
+	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\x12 \n" +
+	"\fis_by_member\x18) \x01(\bR\n" +
+	"isByMember\"\xbf\x01\n" +
 	"\vTokensQuery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +

@@ -627,8 +627,13 @@ func (m *TokenRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MaxSubjectCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSubjectCount))
+	if m.IsByMember {
+		i--
+		if m.IsByMember {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1402,8 +1407,8 @@ func (m *TokenRecords) SizeVT() (n int) {
 	if m.SentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtMs))
 	}
-	if m.MaxSubjectCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSubjectCount))
+	if m.IsByMember {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3091,9 +3096,9 @@ func (m *TokenRecords) UnmarshalVT(dAtA []byte) error {
 			}
 		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxSubjectCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByMember", wireType)
 			}
-			m.MaxSubjectCount = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3103,11 +3108,12 @@ func (m *TokenRecords) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxSubjectCount |= uint32(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsByMember = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ func (s *Service) SetPollRecent(isAnswered bool) {
 	s.replicator.lastAnswer.startedAt.Store(nil)
 	if isAnswered {
 		s.replicator.lastAnswer.advanceStart(future)
+		s.replicator.lastHalfAnswer.advanceStart(future)
 	}
 }
 

@@ -65,10 +65,7 @@ func (s *Service) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error
 	ctx, cancel := context.WithTimeout(ctx, members.RegistryTimeout)
 	defer cancel()
 	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{s.buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
-	if !access.GetCaller(ctx).IsOperator() && s.members.Host.CheckVersion(machine.VersionTokenLimits) == nil {
-		// Concurrent calls pass the count of deriveMemberTerms together.
-		records.MaxSubjectCount = maxMemberTokenCount
-	}
+	records.IsByMember = !access.GetCaller(ctx).IsOperator() && s.members.Host.CheckVersion(machine.VersionTokenLimits) == nil
 	_, err := s.members.ExecuteCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: access.NewActionTemplate(ctx),
 	})

@@ -1,18 +1,19 @@
 package tokens
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // A member issues and revokes its own tokens. See journal/decisions/permissions-and-approvals.md.
-
-// maxMemberTokenCount bounds the registry's records and the ledgers' revocations that one member can cause.
-const maxMemberTokenCount = 100
 
 // deriveMemberTerms limits terms to what the member's own token has. It neither adds the member nor reads its present
 // epoch, so whatever ends the caller's token also ends the new one.
@@ -23,15 +24,15 @@ func (s *Service) deriveMemberTerms(ctx context.Context, terms *auth.TokenTerms)
 			"not that of participant %q", terms.Scope, terms.Subject, issuer.Subject)
 	}
 	terms.Epoch, terms.MinIssuedAtMS, terms.NotAfter = issuer.Epoch, issuer.IssuedAtMS, issuer.GetLastExpiry()
-	held, err := s.listEntriesByID(ctx, &pb.TokensQuery{Subject: issuer.Subject}, &pb.RevokedToken{}, func(other auth.Claims) bool {
-		return other.Scope == auth.ScopeParticipant && other.Epoch == issuer.Epoch
-	})
-	if err == nil && len(held) >= maxMemberTokenCount {
-		return pb.NewError(apierror.PermissionDenied, "participant=%q has token_count=%d, and can issue none from %d on; "+
-			"revoked tokens count while they could be renewed, unless an operator revokes all of the member's",
-			issuer.Subject, len(held), maxMemberTokenCount)
+	// The registry counts again when it records the token, unless it follows an earlier version.
+	var held []*pb.TokenRecord
+	for query := (&pb.TokensQuery{Subject: issuer.Subject, Limit: maxRecordedTokens}); ; {
+		page, err := s.findTokens(ctx, query)
+		if held = append(held, page...); err != nil || len(page) < maxRecordedTokens {
+			return cmp.Or(err, registry.CheckMemberTokens(slices.Values(held), issuer.Epoch, time.Now().UnixMilli()))
+		}
+		query.AfterTokenId = page[len(page)-1].TokenId
 	}
-	return err
 }
 
 // revokeOwnToken revokes one token of the calling member, and so those that it has issued.

@@ -105,6 +105,19 @@ func TestMemberHasALimitOfTokens(t *testing.T) {
 	require.NoError(t, apitest.GetError(p.issueMemberClient(ctx, t).IssueToken(ctx, newIssueRequest("alice"))))
 }
 
+func TestExpiredTokensDoNotCountAgainstTheLimit(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	alice, request := p.newClient(t, 0, auth.ScopeParticipant, "alice"), newIssueRequest("alice")
+	request.LifetimeMs = 1000
+	for issuedCount := 0; issuedCount < 110 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if apitest.GetError(alice.IssueToken(ctx, request)) == nil {
+			issuedCount++
+		}
+	}
+	require.NoError(t, ctx.Err())
+}
+
 func TestConcurrentIssuesKeepTheLimitOfTokens(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)

@@ -42,6 +42,8 @@ type replicator struct {
 	isLoaded atomic.Bool
 	// lastPoll is the last finished poll, and lastAnswer the last one that a ledger has answered.
 	lastPoll, lastAnswer pollTime
+	// lastHalfAnswer is the last one that half of the initial ledgers have answered. One of them has each complete revocation.
+	lastHalfAnswer pollTime
 	// createdAt is the origin of the intervals of readLedgerShared on the monotonic clock.
 	createdAt time.Time
 	// sharedReads holds the running reads that several calls can await.
@@ -86,7 +88,7 @@ func (r *replicator) pollPeriodically(ctx context.Context) {
 	}
 }
 
-// runSlowPolls polls with a timeout of revocationDelay while no answer is newer than groupclient.ProbeTimeout. These
+// runSlowPolls polls with a timeout of revocationDelay while lastHalfAnswer is older than groupclient.ProbeTimeout. These
 // polls overlap, because the last answer would otherwise become two round trips old. After a failure only one runs, so
 // that they do not compete for a saturated link.
 func (r *replicator) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[]*groupclient.Ledger]) {
@@ -96,7 +98,7 @@ func (r *replicator) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[
 	var wasAnswered atomic.Bool
 	for wait.SleepUntilMultiple(ctx, pollInterval) {
 		count := runningCount.Load()
-		if r.lastAnswer.isWithin(groupclient.ProbeTimeout) || count == maxSlowPolls || count > 0 && !wasAnswered.Load() {
+		if r.lastHalfAnswer.isWithin(groupclient.ProbeTimeout) || count == maxSlowPolls || count > 0 && !wasAnswered.Load() {
 			continue
 		}
 		runningCount.Add(1)
@@ -111,10 +113,14 @@ func (r *replicator) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[
 // timeout applies to each page.
 func (r *replicator) pollLedgers(ctx context.Context, ledgers []*groupclient.Ledger, timeout time.Duration) bool {
 	startedAt := time.Now()
+	var initialAnswerCount atomic.Int64
 	errs := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		err := r.readLedger(ctx, ledger, timeout)
 		if err == nil {
 			r.lastAnswer.advanceStart(startedAt)
+			if int(ledger.Number) <= r.initialLedgerCount && 2*int(initialAnswerCount.Add(1)) >= r.initialLedgerCount {
+				r.lastHalfAnswer.advanceStart(startedAt)
+			}
 		}
 		return err
 	})

@@ -2,6 +2,7 @@ package tokens
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,9 @@ func (s *Service) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if err != nil {
 		return nil, err
 	}
+	initialCount := s.replicator.initialLedgerCount
+	unreachable := slices.DeleteFunc(slices.Clone(response.UnreachableLedgers), func(number uint32) bool { return int(number) > initialCount })
+	response.IsIncomplete = 2*len(unreachable) >= initialCount
 	return response, nil
 }
 

@@ -146,6 +146,14 @@ func (s *session) AdmitWrites(ctx context.Context) *pb.Error {
 	return access.GetTokenEnd(ctx)
 }
 
+func (s *session) AdmitChanges(ctx context.Context) *pb.Error {
+	if !s.replicator.lastHalfAnswer.waitUntilRecent(ctx, time.Now().Add(pollWaitTimeout)) {
+		return explainRecheck(ctx, pb.NewError(apierror.Unavailable, "this gateway hears under half of the first %d ledgers, so the "+
+			"token may be revoked without its knowledge, and it accepts only posts", s.replicator.initialLedgerCount))
+	}
+	return access.GetTokenEnd(ctx)
+}
+
 func (s *session) GetRevocationSequence(ledger uint32) uint64 {
 	return s.replicator.positions[ledger-1].sequence.Load()
 }

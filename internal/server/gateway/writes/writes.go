@@ -3,6 +3,7 @@ package writes
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -149,6 +150,8 @@ type writePlan struct {
 	deferred []deferredWrite
 	// isOrdered makes every write after a deferred one wait too, and lets none overtake a retryable error.
 	isOrdered bool
+	// admitChanges is access.Session.AdmitChanges, which it calls only once.
+	admitChanges func() *pb.Error
 }
 
 type writePart struct {
@@ -172,6 +175,7 @@ func (s *Service) newWritePlan(ctx context.Context) *writePlan {
 		service: s, client: access.GetCaller(ctx), usage: quota.GetUsage(ctx),
 		parts: make([]writePart, len(s.groups.Ledgers)),
 	}
+	plan.admitChanges = sync.OnceValue(func() *pb.Error { return plan.client.Session.AdmitChanges(ctx) })
 	for index, ledger := range s.groups.Ledgers {
 		plan.parts[index].revocationSequence = plan.client.Session.GetRevocationSequence(ledger.Number)
 	}
@@ -194,6 +198,9 @@ func (p *writePlan) prepareWrites(writes []*pb.Write) {
 
 func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
 	routed, err := p.service.routeWrite(p.client, write)
+	if err == nil && (write.GetPost() == nil || write.GetPost().Urgent) {
+		err = p.admitChanges()
+	}
 	if err != nil {
 		return err
 	}
