@@ -24,7 +24,7 @@ digest. From that entry on the ledger refuses to read those records, on every re
 deletes a segment once all of it has moved.
 
 The backup claims an empty location without asking, which is right for data that it can copy again. Here it would move days to the empty mount point of a
-missing disk. So a day moves only while the location has the ledger's first and last moved day.
+missing disk. So a day moves only while the location has the ledger's first and last moved day. That missed the first day, so it must also be [one that the operator has claimed](../bugs/backup/moved-days.md).
 
 ## Why it is off by default
 
