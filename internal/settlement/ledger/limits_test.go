@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -60,6 +61,25 @@ func TestDebtorsShareShrinksAsTheLedgerFills(t *testing.T) {
 			t.Errorf("debtor=%q has posted %d obligations, expected %d", name, count, expectedCount)
 		}
 	}
+}
+
+// The members start with a free count of 600 instead of 25,000,000, so fewer than the 90 of a whole ledger fill it.
+func TestKnownIssueColludingMembersLeaveCapacityToAnother(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.RaiseOpenCount(ledger.MaxOpenObligations - 600)
+	postDebt := func(debtor string) *pb.Error {
+		return f.executeCommand(&pb.PostCommand{Debtor: debtor, Id: f.newRequestID(), Creditor: "z", Amount: 1}).Error
+	}
+	for number := 0; number < 100; {
+		if postDebt("colluder-"+strconv.Itoa(number)) != nil {
+			number++
+		}
+	}
+	var err error
+	if rejection := postDebt("alice"); rejection != nil {
+		err = rejection
+	}
+	knownissue.ExpectFailure(t, "25000000 open obligations", err)
 }
 
 func TestLimitErrorSaysWhatIsFullAndIsFinal(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // testIDLimit refills by one ID in 48 minutes or more, which no test lasts.
@@ -175,4 +176,21 @@ func TestQuotaSurvivesGatewayRestart(t *testing.T) {
 	f.RestartNodes(t, "gateway")
 	restarted := f.NewClientWithoutRetries(t).WithToken(f.IssueParticipantToken("alice"))
 	apitest.ExpectError(t, holdDebt(restarted, "second"), rateLimitedCode)
+}
+
+func TestKnownIssueQuotaCoversEveryGateway(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "participant_id_limit=1", "gateway_count=2")...)
+	f.ApplyWrites(t, apitest.NewPost(1, "alice", "1", "bob", 5))
+	holdDebt := func(gatewayIndex int) error {
+		alice := f.NewGatewayClient(t, gatewayIndex).WithToken(f.IssueParticipantToken("alice"))
+		request := &pb.HoldObligationRequest{Ledger: 1, Id: "1", RequestId: fmt.Sprint(gatewayIndex)}
+		return apitest.GetError(alice.HoldObligation(t.Context(), request))
+	}
+	require.NoError(t, holdDebt(0))
+	var err error
+	if holdDebt(1) == nil {
+		err = errors.New("the second gateway has accepted a write beyond participant_id_limit=1")
+	}
+	knownissue.ExpectFailure(t, "beyond participant_id_limit", err)
 }
