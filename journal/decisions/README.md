@@ -2,6 +2,7 @@
 
 - [Actors on events, and searches by counterparty](actors-and-search.md)
 - [Apply the netting window only where it pays](adaptive-netting-window.md)
+- [Cycles are admitted by measured capacity](admission-by-capacity.md)
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [The audit continues from a checkpoint](audit-checkpoints.md)
@@ -33,6 +34,7 @@
 - [Every column of an input file is recognised, mapped or ignored](explicit-columns.md) (known issue)
 - [An upgrade ends with an explicit step](explicit-upgrade.md)
 - [Failed syncs, and fields that a snapshot drops](failed-syncs.md)
+- [A member's share of a ledger is measured in time](fair-share-of-a-ledger.md)
 - [Fair shares of reads and of stored IDs](fair-shares.md)
 - [The fence without exclusions](fence-without-exclusions.md) (known issue)
 - [A file is read as meant, or refused](file-meaning.md)

@@ -27,6 +27,8 @@ changes were not timed apart: without the second, a client cannot observe the fi
 
 ## A backlog after an outage
 
+[Admission by capacity](admission-by-capacity.md) has replaced the limit that this section chose.
+
 With `first_timeout=6s` the black-box check missed the outcome bound. After each outage the finder started its whole backlog,
 up to 187,500 cycles. They missed their deadlines, and a cycle that fails costs a ledger more than one that settles. Half a
 second after each refusal the finder started them again. In one run it submitted 1.5 million cycles, of which 124,000 settled

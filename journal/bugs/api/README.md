@@ -6,6 +6,7 @@
 - [A command failed after its write had applied, and named no ID](applied-write-without-id.md)
 - [A batch's deposit added a member for its earlier items](batch-later-deposit.md)
 - [A batch went on past a write that had to be repeated](batch-order.md)
+- [One member's cancellations of future debts delayed every cycle](cancellations-delay-ledger.md)
 - [A stream that was cancelled during its dial left a connection](cancelled-dial-leaks-connection.md)
 - [One member's commands about closed debts or ended cycles stalled a ledger](closed-lookup-stall.md)
 - [Small wrong answers of the command line](command-line-answers.md)
@@ -21,6 +22,7 @@
 - [A batch within the limits was refused as too large](largest-batch.md)
 - [Outcomes of submissions with random IDs missed their bound](lookups-in-random-order.md)
 - [One member could exhaust a gateway](member-exhausts-gateway.md)
+- [One member stopped a ledger with small writes](member-stops-ledger.md)
 - [Memory had no stated bound under an overload of posts](memory-under-posts.md)
 - [`node replace` blocked the upgrade from 0.2.0](new-keys-in-cluster-file.md)
 - [Lists had one item a page after a large entry](one-item-pages.md)

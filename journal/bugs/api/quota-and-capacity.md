@@ -18,3 +18,10 @@ their limit would be for each ledger, which the API does not promise.
 whose members have spent over a minute of quota writes a small file each second. Above 20 million, a large debtor is refused earlier.
 
 **Tests.** `TestQuotaSurvivesGatewayRestart`, `TestRestoredQuotaFollowsTheLimitAndTheClock` and `TestDebtorsShareShrinksAsTheLedgerFills`.
+
+## Still open
+
+Members that act together can still fill a ledger or delay its value dates, and a member gets a whole quota on each gateway. A capacity that is reserved for each of
+5 million possible members would leave five debts each. The operator admits the members, and can suspend them. No fix has been tried; the
+[share of a ledger's time](../../decisions/fair-share-of-a-ledger.md) is the only limit that covers all gateways.
+`TestKnownIssueColludingMembersLeaveCapacityToAnother` and `TestKnownIssueQuotaCoversEveryGateway` show both.

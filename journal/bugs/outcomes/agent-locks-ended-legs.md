@@ -32,3 +32,15 @@ timely locks in those 10 s, of 1,000 possible. The oldest locks then never get a
 The burst of 30,000 cycles on such a machine was not repeated.
 
 **Tests.** `TestOverloadedAgentKeepsLockingOnEveryLedger` and `TestWaitingClaimsPrecedeLocks`.
+
+## A submitted burst beyond the capacity
+
+**Cause.** Only the finder had a lock window. A shard reserved every submitted cycle of a payer at once, so all their lock timeouts ran together.
+
+**Fix.** The first attempt shows which payers lock for themselves. The second one then waits, holding nothing, until each has fewer than 2,000 undecided cycles.
+A later lock timeout for a payer that is making progress was the other option, but it would let that payer hold others' funds for longer.
+
+**Cost.** Beyond 2,000 submitted cycles, a silent payer's are refused in rounds of `lock_timeout`, until the decision's deadline. The number does not follow the agent's
+speed, so an agent that cannot lock 2,000 legs within `lock_timeout` still misses some. The burst was not repeated on real processes.
+
+**Test.** `TestBurstBeyondAnAgentsCapacitySettles`: of 5,000 cycles, those from the 2,001st on were refused.

@@ -1,0 +1,51 @@
+# Cycles are admitted by measured capacity
+
+## Problem
+
+With 80,000 funded cycles of 8 hops waiting, a cluster on one shared core [collapsed](../bugs/netting/backlog-collapses-slow-cluster.md). Admission
+assumed 3,000 cycles/s, so the finder could start 52,500 whatever it measured, and a gateway passed on 187,500 submitted ones. A shard sent each ledger at least 16,384
+reservations and up to 65,536 cancellations at once. The ledgers answered too late, were reported unavailable, and had every cycle aborted. Commands that timed out after 3 s were
+sent again, and a ledger never refuses a cancellation.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A lower fixed limit | It works on this cluster (below), but 2,000 cycles in flight allow a healthy one about 5,000 a second. |
+| Keep "what settled in the drain time", with a lower minimum | Not built. The limit only doubles in each round trip, so a burst of 50,000 needs four more. |
+| Remember the best rate through idle time | Not built. A burst would start at once, but so would the collapse after any slowdown of an idle cluster. |
+| Start everything, and abort cheaply what has reserved nothing | Not built. It needs an outcome without markers, and the queue would keep every cycle near its deadline. |
+| 3,000, plus the rate times the drain time, with the rate measured over the cycles' own latency | Chosen for the finder (`base/capacity`). The first cycles that finish raise the limit about tenfold, and a slow cluster's groups of settlements do not inflate it. |
+| A window for each ledger, of what it answers in a second | Chosen with it. The backlog waits in the shard's leader, where it neither hides the ledger's status nor times out. |
+| Only the shard refuses clients' excess | Built first, and not enough: in a run with HTTP batches, no batch was answered within 85 s. A refusal there is also final for its ID, and costs markers. It stays as the backstop for several gateways. |
+| The gateway refuses the excess at once | Not built. A healthy cluster would refuse most of a first batch of 10,000. |
+| The gateway queues the excess for up to 6 s | Chosen. A queued submission has had no effect, so its refusal is the retryable `OVERLOADED`. |
+
+The first version of the gateway's queue counted the cycles that are in doubt. 3,000 of them then stopped the submissions of every other ledger until the first timeout.
+The gateway now reads their number from the shard while it queues, and the finder counts its own.
+
+## Measurements
+
+Four ledgers with three replicas, all on one core beside 8 busy processes, on a machine with a load average of about 100. The figures are local and noisy, and the
+parts of the change were not timed apart.
+
+| Found cycles | Runs | Settled a second |
+|---|---|---|
+| Release 0.5.0, defaults | 1 | 138: 21,016 in 153 s, and 58,261 refused |
+| Release 0.5.0, `max_in_flight_cycles=2000` | 2 | 1,204; 1,339 |
+| Release 0.5.0, `max_in_flight_cycles=8000` † | 3 | 1,989; 1,882; 2,534 |
+| Now, `max_in_flight_cycles=8000` † | 3 | 2,367; 2,024; 2,005 |
+| Now, defaults † | 3 | 2,110; 2,280; 2,562 |
+
+The runs with † were simultaneous and rotated over three cores. In two earlier rounds without rotation, the defaults settled 1,251 and 1,952 a second, beside 1,790 and 1,956 with
+the limit of 8,000: 70% and 100%. With 30 busy processes, leaders changed about every 7 s, and 390 cycles settled a second.
+
+With the same cycles submitted through the SDK, release 0.5.0 had answered 1,525 as settled after 120 s; its audit counted 11,717 settled, 55,377 refused and 12,906 refunded.
+A leftover cluster shared its core for part of that run. Now all 80,000 settled in 35 s (one run each).
+
+## Costs
+
+- A burst above 3,000 cycles on an idle cluster waits for its first settlements before the rest starts.
+- A backlog keeps up to the drain time of work in flight, and other cycles of the same ledgers queue behind it.
+- A slow ledger's cycles can fill the limit, which all ledgers share.
+- Not changed: a cancellation builds and stores a record, and a repeated one reads it again. Windows removed the repetitions, which were the cost in the profiles.
