@@ -812,9 +812,11 @@ type MachineStatus struct {
 	// Why the machine's files or nodes do not match its state.
 	Failure string `protobuf:"bytes,10,opt,name=failure" json:"failure,omitempty"`
 	// The last report of a controller, unless it is outdated.
-	Report        *MachineReport `protobuf:"bytes,11,opt,name=report" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report *MachineReport `protobuf:"bytes,11,opt,name=report" json:"report,omitempty"`
+	// The newest state-machine version of the daemon's build. Release 0.5.0 reports 0.
+	SupportedVersion uint32 `protobuf:"varint,12,opt,name=supported_version,json=supportedVersion" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MachineStatus) Reset() {
@@ -922,6 +924,13 @@ func (x *MachineStatus) GetReport() *MachineReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *MachineStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type InstallFilesRequest struct {
@@ -1467,7 +1476,7 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x12?\n" +
 	"\x0eaccepted_state\x18\x04 \x01(\v2\x18.cervane.v1.ClusterStateR\racceptedState\"A\n" +
 	"\x17GetMachineStatusRequest\x12&\n" +
-	"\x0fknown_change_id\x18\x01 \x01(\x04R\rknownChangeId\"\xca\a\n" +
+	"\x0fknown_change_id\x18\x01 \x01(\x04R\rknownChangeId\"\xf7\a\n" +
 	"\rMachineStatus\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1b\n" +
@@ -1481,7 +1490,8 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\rmove_failures\x18\t \x03(\v2+.cervane.v1.MachineStatus.MoveFailuresEntryR\fmoveFailures\x12\x18\n" +
 	"\afailure\x18\n" +
 	" \x01(\tR\afailure\x121\n" +
-	"\x06report\x18\v \x01(\v2\x19.cervane.v1.MachineReportR\x06report\x1aF\n" +
+	"\x06report\x18\v \x01(\v2\x19.cervane.v1.MachineReportR\x06report\x12+\n" +
+	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\x1aF\n" +
 	"\x18CertificateRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aJ\n" +
