@@ -3836,7 +3836,10 @@ type StreamParticipantEventsRequest struct {
 	// If not 0, from_tip applies only up to this ledger, so that one that was added later starts at genesis.
 	LastFromTipLedger uint32 `protobuf:"varint,5,opt,name=last_from_tip_ledger,json=lastFromTipLedger,proto3" json:"last_from_tip_ledger,omitempty"`
 	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
-	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// If not 0, from_tip means the state this long before the request, also for a ledger that answers only later. Pass the
+	// time since the first request, at least 1, so that an outage skips nothing.
+	StartAgeMs    int64 `protobuf:"varint,7,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3911,6 +3914,13 @@ func (x *StreamParticipantEventsRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *StreamParticipantEventsRequest) GetStartAgeMs() int64 {
+	if x != nil {
+		return x.StartAgeMs
+	}
+	return 0
 }
 
 type StreamLedgerEventsRequest struct {
@@ -3991,7 +4001,9 @@ type StreamCyclesRequest struct {
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	FromTip     bool   `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
 	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// As in StreamParticipantEventsRequest.
+	StartAgeMs    int64 `protobuf:"varint,5,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4052,6 +4064,13 @@ func (x *StreamCyclesRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *StreamCyclesRequest) GetStartAgeMs() int64 {
+	if x != nil {
+		return x.StartAgeMs
+	}
+	return 0
 }
 
 // StreamCyclesResponse extends a shard's stored record, whose fields are numbered below 10.
@@ -6841,7 +6860,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"notAfterMs\x12#\n" +
 	"\rsubmission_id\x18\x04 \x01(\tR\fsubmissionId\"8\n" +
 	"\vLegResponse\x12)\n" +
-	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\xeb\x02\n" +
+	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\x8d\x03\n" +
 	"\x1eStreamParticipantEventsRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12a\n" +
 	"\rafter_cursors\x18\x02 \x03(\v2<.cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntryR\fafterCursors\x12\x19\n" +
@@ -6849,7 +6868,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\aledgers\x18\x04 \x03(\rR\aledgers\x12/\n" +
 	"\x14last_from_tip_ledger\x18\x05 \x01(\rR\x11lastFromTipLedger\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\tR\tclusterId\x1a?\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\x12 \n" +
+	"\fstart_age_ms\x18\a \x01(\x03R\n" +
+	"startAgeMs\x1a?\n" +
 	"\x11AfterCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
@@ -6858,13 +6879,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +
 	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\x88\x01\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xaa\x01\n" +
 	"\x13StreamCyclesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +
 	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xa7\x01\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12 \n" +
+	"\fstart_age_ms\x18\x05 \x01(\x03R\n" +
+	"startAgeMs\"\xa7\x01\n" +
 	"\x14StreamCyclesResponse\x12)\n" +
 	"\x06cycles\x18\x01 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\x12\x14\n" +
 	"\x05shard\x18\n" +

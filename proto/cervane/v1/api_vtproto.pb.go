@@ -3537,6 +3537,11 @@ func (m *StreamParticipantEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (in
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartAgeMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -3693,6 +3698,11 @@ func (m *StreamCyclesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartAgeMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
@@ -7522,6 +7532,9 @@ func (m *StreamParticipantEventsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StartAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7567,6 +7580,9 @@ func (m *StreamCyclesRequest) SizeVT() (n int) {
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17665,6 +17681,25 @@ func (m *StreamParticipantEventsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAgeMs", wireType)
+			}
+			m.StartAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17947,6 +17982,25 @@ func (m *StreamCyclesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAgeMs", wireType)
+			}
+			m.StartAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
