@@ -53,7 +53,7 @@ func (f *Finder) countStalledCycles(limit int) int {
 		}
 	}
 	switch {
-	case unreachable == 0 || f.cycles.inFlightCount < limit*int(shareImport)/int(shareAll):
+	case unreachable == 0 || f.cycles.inFlightCount < shareImport.computeCount(limit):
 		state.stalledCount = 0
 	case f.nowMS >= state.stalledAtMS+stalledCountIntervalMS:
 		state.stalledCount, state.stalledAtMS = 0, f.nowMS

@@ -80,6 +80,17 @@ func TestFastClusterTakesABurstWithinFourRoundTrips(t *testing.T) {
 	}
 }
 
+// With a quarter of the measured limit, an import whose cycles take over a quarter of the drain time would never speed up.
+func TestImportGetsMostOfASmallLimit(t *testing.T) {
+	for baseInFlight, expectedCapacity := range map[int]int{3_000: 2_250, 150_000: 50_000, 400_000: 100_000} {
+		config := newConfig()
+		config.BaseInFlight, config.MaxInFlight, config.DrainTime = baseInFlight, 400_000, time.Second
+		if capacity := newFixture(t, config).finder.GetImportCapacity(); capacity != expectedCapacity {
+			t.Errorf("limit=%d gives an import capacity=%d, expected %d", baseInFlight, capacity, expectedCapacity)
+		}
+	}
+}
+
 func TestOverloadSlowsResubmission(t *testing.T) {
 	f := newBacklogFixture(t, 100)
 	for _, expected := range []int{testBaseInFlight, testBaseInFlight / 2, testBaseInFlight / 4} {

@@ -98,3 +98,6 @@ func (f *Finder) RunDustStep(nowMS int64, hasEvent bool) []Cycle {
 	f.continueDustPass()
 	return f.cycles.started
 }
+
+// GetImportCapacity returns the number of further cycles that an import may start.
+func (f *Finder) GetImportCapacity() int { return f.getCapacity(shareImport) }

@@ -33,6 +33,9 @@ const (
 	// shareImport is for the busy queue after a large burst.
 	// More would only queue at the ledgers, ahead of other debts.
 	shareImport capacityShare = 2
+	// importAllowance is added to the limit of which an import has its share, up to shareBackground. A quarter of the
+	// measured limit alone would shrink whenever cycles take over a quarter of Config.DrainTime, as with slow disks.
+	importAllowance = 50_000
 
 	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait.
 	minImportCount, maxImportMS = 1_000, 30_000
@@ -45,11 +48,18 @@ const (
 	oldestFirstInterval = 4
 )
 
+func (s capacityShare) computeCount(limit int) int { return (limit*int(s) + 7) / 8 }
+
 func (f *Finder) getCapacity(share capacityShare) int {
 	if !f.isActive {
 		return 0
 	}
-	return (f.getInFlightLimit()*int(share)+7)/8 - f.cycles.inFlightCount
+	limit := f.getInFlightLimit()
+	if share == shareImport {
+		allowance := min(limit+importAllowance, f.config.MaxInFlight)
+		return min(shareImport.computeCount(allowance), shareBackground.computeCount(limit)) - f.cycles.inFlightCount
+	}
+	return share.computeCount(limit) - f.cycles.inFlightCount
 }
 
 func (f *Finder) hasCapacity(share capacityShare) bool {
