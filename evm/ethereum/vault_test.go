@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/evm/ethereum/anviltest"
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestConformance(t *testing.T) {
@@ -96,6 +97,16 @@ func deployReleasedVault(t *testing.T, h *anviltest.Harness) {
 	require.NoError(t, err)
 }
 
+// startFundedVault deposits 100, and leaves the chain mining a block for each transaction.
+func startFundedVault(t *testing.T, h *anviltest.Harness, isReleased, returnsFalse bool) {
+	require.NoError(t, h.CallNode(t.Context(), "evm_setAutomine", true))
+	if isReleased {
+		deployReleasedVault(t, h)
+	}
+	require.NoError(t, errors.Join(h.Vault.DepositTokens(t.Context(), h.Depositor, "alice", 100),
+		h.Vault.Token.ExecuteTransaction(t.Context(), h.Depositor, "setReturnsFalse", returnsFalse)))
+}
+
 func TestTokenThatReturnsFalseIsNeverPaidTwice(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -109,12 +120,7 @@ func TestTokenThatReturnsFalseIsNeverPaidTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h, ctx := anviltest.Start(t), t.Context()
-			require.NoError(t, h.CallNode(ctx, "evm_setAutomine", true))
-			if testCase.isReleased {
-				deployReleasedVault(t, h)
-			}
-			require.NoError(t, errors.Join(h.Vault.DepositTokens(ctx, h.Depositor, "alice", 100),
-				h.Vault.Token.ExecuteTransaction(ctx, h.Depositor, "setReturnsFalse", testCase.returnsFalse)))
+			startFundedVault(t, h, testCase.isReleased, testCase.returnsFalse)
 			payouts := []*pb.Payout{{Address: h.NewAddress(), OrderedTotal: 10}}
 			for index := range h.Attestors {
 				if err := h.OpenAdapter(index).SubmitPayouts(ctx, 0, payouts); (err != nil) != (testCase.expectedBalance == 0) {
@@ -154,4 +160,12 @@ func TestRefusalForLackOfEtherRaisesNoFee(t *testing.T) {
 	}
 	require.NoError(t, h.CallNode(ctx, "anvil_setBalance", address, hexutil.Uint64(params.Ether/200)))
 	require.NoError(t, adapter.StartIncarnation(ctx, 7))
+}
+
+func TestKnownIssueReleasedVaultPaysOutATokenThatReturnsFalse(t *testing.T) {
+	t.Parallel()
+	h, ctx := anviltest.Start(t), t.Context()
+	startFundedVault(t, h, true, true)
+	payouts := []*pb.Payout{{Address: h.NewAddress(), OrderedTotal: 10}}
+	knownissue.ExpectFailure(t, "is not signed", h.OpenAdapter(0).SubmitPayouts(ctx, 0, payouts))
 }

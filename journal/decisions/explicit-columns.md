@@ -37,11 +37,19 @@ file of 10,324 deliveries had 1,973 false refusals. Trusting a file because many
 typed file with one `1,250` before an omitted cell looks the same. The amount check now passes a row only if a split would put
 text into a column that is numeric in every row. The total of a single row must name a party, so two equal invoices load.
 
-Lost leading zeros cannot be seen in one file, but the ledger knows the earlier import. The import asks it about each padding of
-150 evenly spaced numeric IDs, in one batch. Asking about every row would take up to 15 look-ups a row from the member's quota.
+Lost leading zeros cannot be seen in one file, but the ledger knows the earlier import; see [id-spellings.md](id-spellings.md).
+
+## Damage that leaves a valid file
+
+A cut inside the last cell, a subtotal with an invoice's ID, and a shifted row that omits its last cell are byte for byte valid
+files with another meaning.
+
+| Option | Verdict |
+|---|---|
+| Require `--expect-total` always | Every scheduled import stops at the upgrade. A source without a total gets the waiver for good, or a total computed from the damaged file. |
+| Refuse every last row without a line ending | Many programs write such files, and `20.50` cannot be a cut amount. |
+| **Require the total for a file that has the second reading** | Chosen. The error names the row and both ways out. |
 
 ## Still open
 
-A cut inside the last cell, a subtotal with an invoice's ID, and a shifted row that omits its last cell and has no space after the
-stray separator are byte for byte valid files with another meaning. Only `--expect-total` detects them. The look-up of leading
-zeros misses a file of over 150 numeric IDs if no sampled row was posted before.
+Damage without one of those three marks passes, such as the total of several creditors' rows under an ordinary ID.

@@ -61,7 +61,7 @@ It also returned the deposit of a forgotten member that had withdrawn it. Either
 | Every binding suspends the ledger until an operator resumes it | Safe, but a further step in every setup |
 | **Events that precede the ledger's own incarnation suspend it, and its start ends that** | Chosen, with the first option. Only those events fund the ledger, so nothing can be spent earlier |
 
-An overpayment, an operator's pause or a loss leaves the end to the operator. The price is that a misspelt deposit from before the first incarnation is credited to its name instead of returned.
+An overpayment, an operator's pause or a loss leaves the end to the operator. The price was that a misspelt deposit from before the first incarnation was credited to its name; see [its fix](../bugs/vault/misspelt-deposits.md).
 
 ## Result
 

@@ -1,9 +1,11 @@
 package dayfile
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // damagedFiles have a source of two debts that sum to 300. Each is also a valid file with another meaning.
@@ -76,4 +78,21 @@ func TestControlTotalWithThreeDecimalsIsReadAsItIsPrinted(t *testing.T) {
 	options := ReadOptions{ExpectedTotals: []string{"KWD=12.345"}}
 	_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, commaHeader+"\n1,a,b,3,12.345\n"))
 	require.NoError(t, err)
+}
+
+func TestKnownIssueTotalOfSeveralCreditorsUnderAnOrdinaryIDIsRefused(t *testing.T) {
+	requireKnownAcceptance(t, commaHeader+"\nI-1,a,b,1,100\nI-2,a,c,1,200\nS-1,a,c,1,300\n")
+}
+
+func TestKnownIssueRoundedIDBesideAnIntactOneIsRefused(t *testing.T) {
+	requireKnownAcceptance(t, commaHeader+"\n2027011012345670000,a,b,1,5\n2027011112345678901,a,b,1,7\n")
+}
+
+// requireKnownAcceptance is an expected failure while an import accepts content.
+func requireKnownAcceptance(t *testing.T, content string) {
+	var err error
+	if _, loadError := mixedFormat.NewReader(ReadOptions{IsImport: true}).LoadObligations(writeFile(t, content)); loadError == nil {
+		err = errors.New("the file loads, expected a refusal")
+	}
+	knownissue.ExpectFailure(t, "expected a refusal", err)
 }

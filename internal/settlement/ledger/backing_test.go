@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -419,4 +420,19 @@ func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
 			t.Errorf("version=%d: return_address_count=%d, expected %d", version, count, expectedCount)
 		}
 	}
+}
+
+func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	f.applyLossEntry(lossEntries["restore"])
+	f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 7})
+	f.startIncarnation()
+	var err error
+	if total := f.readBacking(0).Backing.OrderedTotal; total != 7 {
+		err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
+	}
+	knownissue.ExpectFailure(t, "expected the return", err)
 }
