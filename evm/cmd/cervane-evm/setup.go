@@ -41,6 +41,14 @@ func newCreateKeyCommand() *cobra.Command {
 	}
 }
 
+// splitList removes the spaces around each item of text.
+func splitList(text string) (items []string) {
+	for item := range strings.SplitSeq(text, ",") {
+		items = append(items, strings.TrimSpace(item))
+	}
+	return items
+}
+
 func newDeployCommand() *cobra.Command {
 	var tokenText, attestorList, minDepositText *string
 	command := newSessionCommand("deploy", "Deploy a vault, in which one token is one unit of the ledger's currency, and print its address",
@@ -48,7 +56,7 @@ func newDeployCommand() *cobra.Command {
 			token, err := parseAddress("token", *tokenText)
 			minDeposit, amountError := s.parseAmount("min-deposit", *minDepositText)
 			var attestors []common.Address
-			for text := range strings.SplitSeq(*attestorList, ",") {
+			for _, text := range splitList(*attestorList) {
 				address, addressError := parseAddress("attestors", text)
 				attestors, err = append(attestors, address), cmp.Or(err, addressError)
 			}
@@ -89,7 +97,7 @@ func newBindCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err := s.bindVault(vault, strings.Split(*nameList, ",")); err != nil {
+			if err := s.bindVault(vault, splitList(*nameList)); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ledger %d is backed by %s.\n", s.ledger.Ledger, vault.DescribeVault().Id)

@@ -57,25 +57,37 @@ func TestImportPrintsEachKindOfRetryCauseOnce(t *testing.T) {
 	}
 }
 
-// rejectingGateway repeats an earlier rejection of its one post.
+// rejectingGateway answers one post with rejection.
 type rejectingGateway struct {
 	cervanev1connect.UnimplementedClearingServiceHandler
+	rejection *pb.Error
 }
 
-func (rejectingGateway) WriteStream(
+func (g rejectingGateway) WriteStream(
 	_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
 ) error {
 	if _, err := stream.Receive(); err != nil {
 		return err
 	}
-	rejection := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_SUSPENDED, NextAttempt: 1}
-	return stream.Send(&pb.WriteBatchResponse{Results: []*pb.WriteResult{{Error: rejection}}})
+	return stream.Send(&pb.WriteBatchResponse{Results: []*pb.WriteResult{{Error: g.rejection}}})
 }
 
 func TestFirstRejectionCountsAsAnAnswer(t *testing.T) {
-	api, err := client.New(startGateway(t, rejectingGateway{}))
+	requireAnswerAndNewRound(t, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_SUSPENDED, NextAttempt: 1})
+}
+
+func TestRateLimitCountsAsAnAnswer(t *testing.T) {
+	requireAnswerAndNewRound(t, pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "the quota is spent"))
+}
+
+func requireAnswerAndNewRound(t *testing.T, rejection *pb.Error) {
+	config := startGateway(t, rejectingGateway{rejection: rejection})
+	config.RetryTimeout = -1
+	api, err := client.New(config)
 	require.NoError(t, err)
-	job := &importJob{buildWrite: buildPostWrite, session: &session{api: api}, attempts: map[int]*pb.PostObligationRequest{}}
+	job := &importJob{
+		buildWrite: buildPostWrite, session: &session{api: api, command: newRootCommand(Extension{})}, attempts: map[int]*pb.PostObligationRequest{},
+	}
 	answerCount := 0
 	unanswered, err := job.postRound(t.Context(), []*dayfile.Obligation{{}}, nil, func() { answerCount++ })
 	if err != nil || len(unanswered) != 1 || answerCount != 1 {
@@ -112,8 +124,11 @@ func TestMemberImportNeverLiftsAnException(t *testing.T) {
 }
 
 func TestCheckHalvesABatchThatIsTooLarge(t *testing.T) {
-	checkedCount := 0
-	require.NoError(t, checkInBatches(make([]int, 3001), func(batch []int) error {
+	checkedCount, callCount := 0, 0
+	require.NoError(t, checkInBatches(t.Context(), make([]int, 3001), func(batch []int) error {
+		if callCount++; callCount == 10 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "the rate is exceeded")
+		}
 		if len(batch) > 100 {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "the proxy has refused the request")
 		}

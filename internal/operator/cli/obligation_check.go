@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -14,8 +17,12 @@ import (
 // maxCheckBatchSize keeps a batch of rows with the longest fields within the gateway's size limit of a request.
 const maxCheckBatchSize = client.MaxBatchItems / 4
 
-// checkInBatches passes each batch of rows to check. It halves a batch that exceeds the size limit of a proxy.
-func checkInBatches[Row any](rows []Row, check func(batch []Row) error) error {
+// rateLimitDelay follows the SDK's own retries.
+const rateLimitDelay = 100 * time.Millisecond
+
+// checkInBatches passes each batch of rows to check. It halves a batch that exceeds the size limit of a proxy, and waits
+// out a rate limit.
+func checkInBatches[Row any](ctx context.Context, rows []Row, check func(batch []Row) error) error {
 	for batchSize := maxCheckBatchSize; len(rows) > 0; {
 		batch := rows[:min(batchSize, len(rows))]
 		switch err := check(batch); {
@@ -23,6 +30,7 @@ func checkInBatches[Row any](rows []Row, check func(batch []Row) error) error {
 			rows = rows[len(batch):]
 		case len(batch) > 1 && client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
 			batchSize = len(batch) / 2
+		case client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_RATE_LIMITED && wait.SleepUnlessDone(ctx, rateLimitDelay):
 		default:
 			return err
 		}
@@ -38,7 +46,7 @@ func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
 			rows = append(rows, &obligations[index])
 		}
 	}
-	return checkInBatches(rows, func(batch []*dayfile.Obligation) error {
+	return checkInBatches(j.ctx, rows, func(batch []*dayfile.Obligation) error {
 		request := &pb.PostObligationsRequest{ResolvesIds: true}
 		for _, row := range batch {
 			request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
@@ -65,7 +73,7 @@ func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
 func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
-	err := checkInBatches(obligations, func(rows []dayfile.Obligation) error {
+	err := checkInBatches(j.ctx, obligations, func(rows []dayfile.Obligation) error {
 		request := &pb.PostObligationsRequest{}
 		for index := range rows {
 			request.Obligations = append(request.Obligations, buildPost(&rows[index]))

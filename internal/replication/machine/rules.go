@@ -326,6 +326,8 @@ const (
 	VersionIDSpellings = 8
 	// VersionFirstIncarnationReturns: a ledger returns a deposit for an unknown name that precedes its vault's first incarnation.
 	VersionFirstIncarnationReturns = 8
+	// VersionFirstDeposits: an added ledger applies no event of its vault before it has the members' controls.
+	VersionFirstDeposits = 8
 	// VersionWithdrawalAddresses: only the addresses of withdrawals count against a backed ledger's limit of addresses.
 	VersionWithdrawalAddresses = 8
 )

@@ -117,6 +117,10 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	if rejection := l.checkDepositsFit(command.Events); rejection != nil {
 		return rejection
 	}
+	// Such a ledger opens no account yet, and would return a member's deposit.
+	if rejection := l.checkControlsInherited(); rejection != nil && l.version >= machine.VersionFirstDeposits {
+		return rejection
+	}
 	next.Attestations, next.LastEvent, next.EventsSha256, l.backing = nil, lastEvent, report.EventsSha256, next
 	// The effects are the cluster's own, not those of the attestor that came second.
 	defer l.setActor(l.actor)

@@ -99,3 +99,21 @@ func TestRefusedLegKeepsThePartyThatWasSuspended(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedLedgerAppliesNoDepositBeforeItsControls(t *testing.T) {
+	for version, expected := range map[uint8]pb.ErrorCode{
+		machine.VersionFirstDeposits - 1: codeSuccess, machine.VersionFirstDeposits: pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	} {
+		f := newFixture(t)
+		f.ledger, f.version = ledger.New(addedLedgerConfig), version
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		deposit := &pb.ChainEvent{Sequence: 1, Participant: "alice", Deposit: 100}
+		f.asMember("a").attestEvent(deposit, codeSuccess)
+		f.asMember("b").attestEvent(deposit, expected)
+		f.applyAndReload(addedLedgerConfig, newInheritance(true))
+		f.asMember("b").attestEvent(deposit, codeSuccess)
+		if isReturned := f.readBacking(0).Backing.OrderedTotal != 0; isReturned != (expected == codeSuccess) {
+			t.Errorf("version=%d: is_returned=%t, expected a return only in the earlier version", version, isReturned)
+		}
+	}
+}
