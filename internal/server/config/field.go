@@ -23,13 +23,19 @@ func (f field) isStored() bool { return f.tag.Get("local") == "" }
 
 // isAbsent reports whether the field has the value that the absence of its key stands for.
 func (f field) isAbsent() bool {
-	value, hasTag := f.tag.Lookup("absent")
-	return hasTag && f.formatValue() == value
+	text, hasTag := f.tag.Lookup("absent")
+	return hasTag && f.hasValue(text)
+}
+
+// hasValue compares parsed values, because a duration has several spellings.
+func (f field) hasValue(text string) bool {
+	other := field{key: f.key, value: reflect.New(f.value.Type()).Elem()}
+	return other.parseValue(text) == nil && other.value.Equal(f.value)
 }
 
 // isOmitted reports whether files leave the key out, because a node of an earlier release refuses a key that it lacks.
 func (f field) isOmitted() bool {
-	return f.isAbsent() || f.tag.Get("sparse") != "" && f.formatValue() == f.tag.Get("default")
+	return f.isAbsent() || f.tag.Get("sparse") != "" && f.hasValue(f.tag.Get("default"))
 }
 
 func listFields(structPointer any) []field {
