@@ -49,6 +49,24 @@ func TestRollingUpgradeOfSeparateMachines(t *testing.T) {
 	f.installBinary(requireValue(os.Executable())(t))
 	f.restartNodes()
 	f.requireService("restarted-")
+	if err := f.FinishUpgrade(ctx); err == nil || !strings.Contains(err.Error(), started.GetHost("5")) {
+		t.Fatalf("FinishUpgrade = %v, expected an error that names the spare's daemon", err)
+	}
+	f.restartDaemons(ctx, started)
+	f.requireEqualDigests(machine.PreviousVersion)
+
+	// The previous release must read the cluster state and the files that the new daemons have written.
+	require.NoError(t, f.ChangeSettings(ctx, []string{"repair_delay=1h"}))
+	require.NoError(t, f.MoveNode(ctx, config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}, started.GetHost("1"), func(error) {}))
+	f.installBinary(previousBinary)
+	f.restartDaemons(ctx, started)
+	if output, err := exec.CommandContext(ctx, previousBinary, "cluster", "restart", "--cluster", started.GetOperatorDirectory()).CombinedOutput(); err != nil {
+		t.Fatalf("the previous release's cluster restart = %v: %s", err, output)
+	}
+	f.requireService("returned-")
+
+	f.installBinary(requireValue(os.Executable())(t))
+	f.restartDaemons(ctx, started)
 	f.requireEqualDigests(machine.PreviousVersion)
 	require.NoError(t, f.FinishUpgrade(ctx))
 	f.requireService("finished-")
@@ -125,6 +143,14 @@ func TestMachinesWithCopiedFilesJoinAfterAStoppedUpgrade(t *testing.T) {
 	}))(t)
 	f.requireRepair(ctx, started, hosts[0])
 	f.requireCompleteHistory()
+}
+
+// restartDaemons is "systemctl restart" on one machine at a time, which also restarts its nodes on the installed binary.
+func (f *upgradeFixture) restartDaemons(ctx context.Context, started *deployment.Deployment) {
+	for _, member := range f.Config.ListMachines() {
+		started.ShutDownMachine(member.Host)
+		require.NoError(f.t, errors.Join(started.StartMachine(member.Host), f.SynchronizeMachines(ctx), f.WaitUntilReady(ctx)))
+	}
 }
 
 // requireRepair kills host, and requires that a spare takes over its nodes.

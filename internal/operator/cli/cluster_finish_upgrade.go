@@ -20,8 +20,8 @@ func newClusterFinishUpgradeCommand() *cobra.Command {
 		Long: `After "cluster restart" has loaded a new binary, the groups still follow the rules of
 the previous release, and its binary can return. This command ends that period.
 
-It changes nothing unless every node is ready and runs this release. Traffic
-continues. Repeat it if it is interrupted.`,
+It changes nothing unless every node is ready, and every node and machine's daemon
+runs this release. Traffic continues. Repeat it if it is interrupted.`,
 		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)

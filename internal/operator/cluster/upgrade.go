@@ -17,6 +17,8 @@ type UpgradeState struct {
 	OldNodes []config.NodeID
 	// PendingReplicas support the version, and have applied only entries of earlier ones.
 	PendingReplicas []config.NodeID
+	// OldMachines run a daemon of an earlier release. It is empty without PendingReplicas.
+	OldMachines []string
 }
 
 // NewUpgradeState evaluates the statuses of ids.
@@ -34,10 +36,22 @@ func NewUpgradeState(ids []config.NodeID, statuses map[config.NodeID]*pb.NodeSta
 	return state
 }
 
-// GetUpgradeState asks every node.
+// GetUpgradeState asks every node, and during an upgrade every machine.
 func (a *Access) GetUpgradeState(ctx context.Context) UpgradeState {
 	ids := a.Config.Settings.ListNodeIDs()
-	return NewUpgradeState(ids, a.GetNodeStatuses(ctx, ids))
+	state := NewUpgradeState(ids, a.GetNodeStatuses(ctx, ids))
+	if a.IsLocal() || len(state.PendingReplicas) == 0 {
+		return state
+	}
+	// A machine that does not answer loads the installed binary when its daemon starts again.
+	if view, err := a.machines.PollJoinedMachines(ctx); err == nil {
+		for _, host := range view.State.ListHosts() {
+			if status := view.Statuses[host]; status != nil && status.SupportedVersion < machine.NewestVersion {
+				state.OldMachines = append(state.OldMachines, host)
+			}
+		}
+	}
+	return state
 }
 
 // CheckFinished returns nil if no step of an upgrade remains, and otherwise an error that names the next step.
@@ -45,6 +59,10 @@ func (s UpgradeState) CheckFinished() error {
 	if len(s.OldNodes) > 0 {
 		return fmt.Errorf(`the upgrade is not finished: nodes %v run an earlier release; install this one on their `+
 			`machines, and run "cervane cluster restart"`, s.OldNodes)
+	}
+	if len(s.OldMachines) > 0 {
+		return fmt.Errorf(`the upgrade is not finished: the daemons of machines %v run an earlier release; on one at a time, `+
+			`install this one, run "systemctl restart cervane", and wait for "cervane cluster status --wait 5m"`, s.OldMachines)
 	}
 	if len(s.PendingReplicas) > 0 {
 		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release ` +
@@ -54,10 +72,13 @@ func (s UpgradeState) CheckFinished() error {
 }
 
 // FinishUpgrade raises every group to machine.NewestVersion, after which no earlier build can open its data. It raises
-// none unless every node is ready and supports that version. A repetition completes an interrupted call.
+// none unless every node is ready, and it and every daemon support that version. A repetition completes an interrupted call.
 func (a *Access) FinishUpgrade(ctx context.Context) error {
 	if err := a.WaitUntilReady(ctx); err != nil {
 		return err
+	}
+	if state := a.GetUpgradeState(ctx); len(state.OldMachines) > 0 {
+		return state.CheckFinished()
 	}
 	ids := a.Config.Settings.ListNodeIDs()
 	for lastErr := error(nil); ; {

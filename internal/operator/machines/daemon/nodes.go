@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/operator/machines"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -344,6 +345,7 @@ func (d *daemon) buildStatusLocked() *pb.MachineStatus {
 		HasAcceptedState:    d.vote.BaseChangeId == state.GetChangeID() && d.vote.AcceptedState != nil,
 		CertificateRequests: map[string][]byte{}, CredentialsFingerprints: map[string]string{},
 		Report: d.getRecentReport(), CopiedPhases: map[uint64]pb.MovePhase{}, MoveFailures: map[uint64]string{},
+		SupportedVersion: machine.NewestVersion,
 	}
 	for id, node := range d.nodes {
 		status.CredentialsFingerprints[id.String()] = node.fingerprint
