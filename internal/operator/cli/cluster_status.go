@@ -51,18 +51,20 @@ func newClusterStatusCommand() *cobra.Command {
 	flag := addClusterFlag(command)
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this `duration` until every node is ready and every group is attached to its log archive")
 	command.RunE = flag.withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
-		if waitTimeout > 0 {
-			ctx, cancel := context.WithTimeout(command.Context(), waitTimeout)
-			defer cancel()
-			// The table below shows what is still not ready.
-			_ = access.WaitUntilReady(ctx)
-			_ = access.WaitUntilAttached(ctx)
+		var (
+			machineReport *pb.MachineReport
+			reportErr     error
+			rows          []nodeRow
+			notReadyCount int
+		)
+		pollUntilReady(command.Context(), access, waitTimeout, func() (isReady bool) {
+			machineReport, reportErr = access.GetMachineReport(command.Context())
+			rows, notReadyCount = listNodeRows(command.Context(), access)
+			return notReadyCount == 0
+		})
+		if reportErr != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the cluster file may be outdated:", reportErr)
 		}
-		machineReport, err := access.GetMachineReport(command.Context())
-		if err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning: the cluster file may be outdated:", err)
-		}
-		rows, notReadyCount := listNodeRows(command.Context(), access)
 		var detachmentErr error
 		if notReadyCount == 0 && slices.ContainsFunc(rows, func(row nodeRow) bool { return row.LogArchive.isDetached() }) {
 			ctx, cancel := context.WithTimeoutCause(command.Context(), reattachmentTimeout, errStaysDetached)
@@ -70,7 +72,7 @@ func newClusterStatusCommand() *cobra.Command {
 			detachmentErr = access.WaitUntilAttached(ctx)
 			rows, notReadyCount = listNodeRows(command.Context(), access)
 		}
-		err = printResult(command, rows, func(writer io.Writer) {
+		err := printResult(command, rows, func(writer io.Writer) {
 			writeNodeRows(writer, rows)
 			if machineReport != nil {
 				fmt.Fprintln(writer)
@@ -88,6 +90,25 @@ func newClusterStatusCommand() *cobra.Command {
 		return errors.Join(detachmentErr, reportUpgrade(command, access.GetUpgradeState(command.Context())))
 	})
 	return command
+}
+
+// readinessWaitInterval bounds one wait of pollUntilReady, which knows only the addresses of the last poll.
+const readinessWaitInterval = 10 * time.Second
+
+// pollUntilReady calls poll at least once, and until it reports ready nodes after a wait for the log archives, or timeout
+// has passed. A node can be ready in one poll, and answer the next too late.
+func pollUntilReady(ctx context.Context, access *cluster.Access, timeout time.Duration, poll func() (isReady bool)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		waitContext, cancelWait := context.WithTimeout(ctx, readinessWaitInterval)
+		isAttached := access.WaitUntilReady(waitContext) == nil && access.WaitUntilAttached(waitContext) == nil
+		cancelWait()
+		if poll() && isAttached || ctx.Err() != nil {
+			return
+		}
+	}
+	poll()
 }
 
 func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, notReadyCount int) {

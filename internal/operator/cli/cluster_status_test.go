@@ -29,3 +29,15 @@ func TestStatusFailsWhileAGroupIsDetachedFromAReadyArchive(t *testing.T) {
 		t.Errorf("exit_status=%d and output=%q after the partition, expected 0", exitStatus, output)
 	}
 }
+
+func TestStatusWaitOutlastsAMissedAnswer(t *testing.T) {
+	t.Parallel()
+	started, pollCount := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0"), 0
+	pollUntilReady(t.Context(), started.Access, clustertest.WaitTimeout, func() (isReady bool) {
+		pollCount++
+		return pollCount > 1
+	})
+	if pollCount < 2 {
+		t.Errorf("poll_count=%d, expected another poll after one with a missed answer", pollCount)
+	}
+}
