@@ -101,6 +101,7 @@
 - [Retiring a ledger, and removing a gateway or a finder](retirement.md)
 - [How the SDK selects, watches and leaves a gateway](sdk-connections.md)
 - [A backlog of searches on `sparse`](search-backlog.md)
+- [Voting records that outlast a move or a shutdown](sealed-records.md)
 - [Joining, self-repair and draining](self-repair.md)
 - [A load generator and an audit on several machines](several-runners.md)
 - [A shard's takeover under load](shard-takeover.md)

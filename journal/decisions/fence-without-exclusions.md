@@ -22,7 +22,7 @@ It assumed that only the three replicas remember anything, so the first attempt 
 | The 14 other groups hold it | They share the three sites, so the same partition splits them the same way |
 | A lease: A avoids B for T after it last heard C | P costs a gap of T, and R holds only for a reboot shorter than T. No T gives 2 s for one and a minute for the other |
 | Trust a disk that has all that C knows it to have acknowledged | Has both, and would have caught the image of measurement 3. It loses a commit with one disk that returns to the last 200 ms before a partition, as a lying write cache can. A wrong answer by default |
-| A stopping replica hands its record to its one reachable peer | Safe on paper, and gives R for a planned reboot. It adds a second kind of record, for a case in which an operator is present anyway. Not built |
+| A stopping replica hands its record to its one reachable peer | Safe on paper, and gives R for a planned reboot. It adds a second kind of record, for a case in which an operator is present anyway. Not built then; see [sealed records](sealed-records.md) |
 | Exclude after a longer absence | Moves the border; P still fails |
 | **No exclusions** | Chosen |
 

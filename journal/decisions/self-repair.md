@@ -53,7 +53,7 @@ moved aside and never deleted, because it can still become the last copy.
 |---|---|
 | Stop the node, and let an empty successor catch up | Two copies for the whole transfer, which is an estimated 8 minutes for 400 days |
 | A Raft learner, then a membership change | The usual answer. Member IDs index the survey, the voting records, the witnesses and every client, so a fourth member changes the fence and its model |
-| **Copy the data directory while the node runs, stop it, copy the rest, and start it on the target** | Chosen. The group never has fewer copies, and sees one reboot. It also moves a log archive and a gateway's quotas, and uploads a restore |
+| **Copy the data directory while the node runs, stop it, copy the rest, and start it on the target** | Chosen. The group never has fewer copies, and sees one reboot, [later](sealed-records.md) only a restart. It also moves a log archive and a gateway's quotas, and uploads a restore |
 
 The node stops only while all its peers are ready. If a peer or the target fails before the switch, the move is abandoned and the node resumes from its voting record.
 A file counts as unchanged by its size and modification time, unless that time is under 2 s old.
@@ -88,7 +88,7 @@ It now reports that bound, and counts as verified if any surveyed log covers it.
 The first condition for that was a successor without a log. Spin found two leaders in one term: A' had voted for B, and both then forgot it. The successor must have no term either.
 That was too strict, and the test had no log archive. With one, which is the default, a stalled successor loads the archive's copy within 0.1 s, and two independent tests found that nothing moved back.
 An unchanged copy without a later term now counts as unused too.
-The controller's observation may be outdated, which then counts as the one lost disk, so a group with two successors withdraws neither. The state keeps a replacement only until its successor is ready:
+The controller's observation may be outdated, which then counts as the one lost disk, so a group withdraws [one at a time](../bugs/machines/two-successors-block-each-other.md), and none if they are a majority. The state keeps a replacement only until its successor is ready:
 otherwise a disk that is wiped months later would get its predecessor's data back.
 
 At first an operator's `node replace` could be withdrawn too while the old machine was still running, as after the loss of only its data. A controller then moved the replica back within a second,

@@ -103,3 +103,17 @@ func TestDiskFromAnEarlierShutdownAwaitsTheHolderOfACommit(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberRebootsAfterAShutdownBeforeASuccessorsSurvey(t *testing.T) {
+	g := startRecordingGroupAtVersion(t, machine.VersionSealedRecords)
+	g.crashMember(g.members[2])
+	g.runFor(longAbsence)
+	disk, sealed := g.shutDownMember(g.members[0])
+	g.config.IsUnservedSuccessor = true
+	g.bootMember(3, vfs.NewMem(), VotingRecord{})
+	g.config.IsUnservedSuccessor = false
+	g.runFor(longAbsence)
+	g.bootMember(1, disk, sealed)
+	g.runFor(longAbsence)
+	g.expectServing(1, g.members...)
+}
