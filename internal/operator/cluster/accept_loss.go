@@ -59,10 +59,8 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 	}
 	calls.Wait()
 	decisions = slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" })
-	if len(decisions) > 0 {
-		groupErrors = append(groupErrors, a.restoreStoredSettings(ctx))
-	}
-	return decisions, errors.Join(groupErrors...)
+	// An earlier call may have been interrupted after its decision.
+	return decisions, errors.Join(append(groupErrors, a.restoreStoredSettings(ctx))...)
 }
 
 // ListLossGroups returns the groups that AcceptLoss concerns with the same arguments.

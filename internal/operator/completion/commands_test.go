@@ -3,6 +3,7 @@ package completion_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,7 +49,19 @@ func (f *fixture) wipeNodes(targets ...string) {
 	for _, restart := range restarts {
 		restart()
 	}
-	require.NoError(f.t, f.WaitUntilReady(f.t.Context(), config.BackupArchiveID))
+	// The cluster may have grown since the fixture read its file.
+	access, err := cluster.Open(f.ClusterFile)
+	require.NoError(f.t, err)
+	defer access.Close()
+	require.NoError(f.t, access.WaitUntilReady(f.t.Context(), config.BackupArchiveID))
+	clustertest.WaitUntil(f.t, func() error {
+		ids := access.Config.Settings.ListNodeIDs()
+		ids = slices.DeleteFunc(ids, func(id config.NodeID) bool { return !id.Role.IsReplicated() })
+		if answerCount := len(access.GetNodeStatuses(f.t.Context(), ids)); answerCount < len(ids) {
+			return fmt.Errorf("%d replicas answer, expected %d", answerCount, len(ids))
+		}
+		return nil
+	})
 }
 
 func TestCopiesFromBackupsAreALoggedLossWithoutAnyWitness(t *testing.T) {

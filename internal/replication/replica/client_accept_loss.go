@@ -55,11 +55,10 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 	if evidence == "" {
 		return "", fmt.Errorf("%s: %w", c.config.Group, ErrNoLoss)
 	}
-	isRefused, err := c.sendAcceptance(ctx, absentIDs)
+	isAccepted, isRefused, err := c.sendAcceptance(ctx, absentIDs)
 	if isRefused {
 		return evidence, err
 	}
-	isAccepted := err == nil
 	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
 	defer cancel()
 	for wait.SleepUnlessDone(ctx, acceptancePollInterval) {
@@ -70,10 +69,11 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 			err = statusErr
 		case findLossEvidence(statuses, absentIDs) != "":
 			// After an acceptance, a log cannot be compared between the installation of a snapshot and the next entry.
-			if _, err = c.sendAcceptance(ctx, absentIDs); errors.Is(err, core.ErrDivergedLogs) && !isAccepted {
+			wasAccepted := isAccepted
+			if isAccepted, _, err = c.sendAcceptance(ctx, absentIDs); errors.Is(err, core.ErrDivergedLogs) && !wasAccepted {
 				return evidence, err
 			}
-			isAccepted = isAccepted || err == nil
+			isAccepted = isAccepted || wasAccepted
 		default:
 			if err = checkUnfencedInOneTerm(statuses); err == nil {
 				return evidence, nil
@@ -161,11 +161,11 @@ func DescribeAwaitedWrites(writes *pb.AwaitedWrites) string {
 }
 
 // sendAcceptance calls the replicas concurrently, because one ignores the call once a quorum has continued.
-// Unless isRefused, a replica may have accepted in spite of err, and the group may continue.
-func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) (isRefused bool, err error) {
+// Unless isRefused, a replica may have accepted in spite of err, and the group may continue. isAccepted says that one has.
+func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) (isAccepted, isRefused bool, err error) {
 	incarnations, err := c.compareLogs(ctx, absentIDs)
 	if err != nil {
-		return isRefusal(err), err
+		return false, isRefusal(err), err
 	}
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, incarnationsHeader, incarnations), c.config.SubmitTimeout)
 	defer cancel()
@@ -184,9 +184,11 @@ func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) (isRefu
 	calls.Wait()
 	isRefused = true
 	for index, callErr := range callErrors {
-		isRefused = isRefused && (isRefusal(callErr) || slices.Contains(absentIDs, uint64(index+1)))
+		if !slices.Contains(absentIDs, uint64(index+1)) {
+			isAccepted, isRefused = isAccepted || callErr == nil, isRefused && isRefusal(callErr)
+		}
 	}
-	return isRefused, errors.Join(callErrors...)
+	return isAccepted, isRefused, errors.Join(callErrors...)
 }
 
 // isRefusal reports whether err is a replica's answer, and not a failure to get one.

@@ -335,6 +335,46 @@ func TestNoMemberAcceptsALossWithDivergedLogs(t *testing.T) {
 	}
 }
 
+// continuingMember stands for a group whose logs cannot be compared just after a majority has accepted its loss.
+type continuingMember struct {
+	divergedLossMember
+	isRefusing bool
+	// comparisonCount counts the reports of logs since the first acceptance.
+	comparisonCount *atomic.Int32
+}
+
+func (m continuingMember) GetStatus(ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption) (*pb.MemberStatus, error) {
+	const reportsPerComparison = 2 * 3
+	if m.comparisonCount.Load() >= reportsPerComparison {
+		return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER}, nil
+	}
+	memberStatus, err := m.divergedLossMember.GetStatus(ctx, request, options...)
+	for _, option := range options {
+		if header, isHeader := option.(grpc.HeaderCallOption); isHeader && m.acceptanceCount.Load() == 0 {
+			*header.HeaderAddr = map[string][]string{logReportHeader: {encodeHeader(core.LogReport{Incarnation: 1, IsFenced: true})}}
+		} else if isHeader {
+			m.comparisonCount.Add(1)
+		}
+	}
+	return memberStatus, err
+}
+
+func (m continuingMember) AcceptDataLoss(ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption) (*pb.GroupEmpty, error) {
+	if m.isRefusing {
+		return nil, status.Error(codes.FailedPrecondition, "the log archive sends no copy")
+	}
+	return m.divergedLossMember.AcceptDataLoss(ctx, request, options...)
+}
+
+func TestAcceptanceOfAMajorityOutlastsAFailedComparison(t *testing.T) {
+	member := continuingMember{divergedLossMember: divergedLossMember{acceptanceCount: new(atomic.Int32)}, comparisonCount: new(atomic.Int32)}
+	refusing := member
+	refusing.isRefusing = true
+	admin := &Client{members: []pb.GroupServiceClient{refusing, member, member}}
+	_, err := admin.AcceptDataLoss(t.Context())
+	requireNoError(t, err)
+}
+
 // recordHistory returns a stopped group that has committed key, and its term.
 func recordHistory(t *testing.T, key string) (g *testGroup, term uint64) {
 	g = startGroup(t, nil)

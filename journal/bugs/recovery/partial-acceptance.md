@@ -9,3 +9,6 @@ so it completed no lost leg, and its repetition found nothing to accept.
 **Wrong guess.** A reply that timed out. That has the same effect and is fixed too (`TestAcceptanceSucceedsAlthoughItsRepliesTimeOut`), but it was in none of the logs.
 
 **Fix.** The command fails at once only if every replica has refused. Otherwise it follows their statuses, and repeats the acceptance (`TestAcceptanceFailsOnlyIfEveryReplicaRefusesIt`).
+
+**Later.** A run of `chaos --lose-data` failed after two of three replicas had accepted. The first error was not logged. By the code, the only one that ends the call then is a failed comparison
+of the logs, which was ignored only after every replica had accepted. One now suffices. `TestAcceptanceOfAMajorityOutlastsAFailedComparison`
