@@ -1684,8 +1684,10 @@ type CoordinatorStatusQuery struct {
 	UnfinishedPrefix string `protobuf:"bytes,1,opt,name=unfinished_prefix,json=unfinishedPrefix,proto3" json:"unfinished_prefix,omitempty"`
 	// If set, the answer has the unfinished_ids of the cycles that the shard has admitted by this time.
 	SubmittedUntilMs int64 `protobuf:"varint,2,opt,name=submitted_until_ms,json=submittedUntilMs,proto3" json:"submitted_until_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Answers with settlement_bound instead of unfinished_ids.
+	WithSettlementBound bool `protobuf:"varint,3,opt,name=with_settlement_bound,json=withSettlementBound,proto3" json:"with_settlement_bound,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatusQuery) Reset() {
@@ -1732,6 +1734,76 @@ func (x *CoordinatorStatusQuery) GetSubmittedUntilMs() int64 {
 	return 0
 }
 
+func (x *CoordinatorStatusQuery) GetWithSettlementBound() bool {
+	if x != nil {
+		return x.WithSettlementBound
+	}
+	return false
+}
+
+// SettlementBound covers the cycles that a shard has admitted: each with a claim and an earlier first timeout than
+// first_timeout_ms has been logged as SETTLED. A shard that has ever logged PARTIAL gives none.
+type SettlementBound struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FirstTimeoutMs int64                  `protobuf:"varint,1,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
+	// The shard may have lost the cycles from before this time.
+	LossAcceptedBeforeMs int64  `protobuf:"varint,2,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
+	ShardCount           uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SettlementBound) Reset() {
+	*x = SettlementBound{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettlementBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettlementBound) ProtoMessage() {}
+
+func (x *SettlementBound) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettlementBound.ProtoReflect.Descriptor instead.
+func (*SettlementBound) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SettlementBound) GetFirstTimeoutMs() int64 {
+	if x != nil {
+		return x.FirstTimeoutMs
+	}
+	return 0
+}
+
+func (x *SettlementBound) GetLossAcceptedBeforeMs() int64 {
+	if x != nil {
+		return x.LossAcceptedBeforeMs
+	}
+	return 0
+}
+
+func (x *SettlementBound) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // CyclesQuery is answered with one cycle for each submission ID, then one for cycle_id if it is set. The status of
 // an unknown one is UNSPECIFIED.
 type CyclesQuery struct {
@@ -1753,7 +1825,7 @@ type CyclesQuery struct {
 
 func (x *CyclesQuery) Reset() {
 	*x = CyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1837,7 @@ func (x *CyclesQuery) String() string {
 func (*CyclesQuery) ProtoMessage() {}
 
 func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1850,7 @@ func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CyclesQuery.ProtoReflect.Descriptor instead.
 func (*CyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CyclesQuery) GetSubmissionIds() []string {
@@ -1840,7 +1912,7 @@ type InFlightCyclesQuery struct {
 
 func (x *InFlightCyclesQuery) Reset() {
 	*x = InFlightCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1924,7 @@ func (x *InFlightCyclesQuery) String() string {
 func (*InFlightCyclesQuery) ProtoMessage() {}
 
 func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1937,7 @@ func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightCyclesQuery.ProtoReflect.Descriptor instead.
 func (*InFlightCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InFlightCyclesQuery) GetParticipant() string {
@@ -1917,7 +1989,7 @@ type FinishedCyclesQuery struct {
 
 func (x *FinishedCyclesQuery) Reset() {
 	*x = FinishedCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2001,7 @@ func (x *FinishedCyclesQuery) String() string {
 func (*FinishedCyclesQuery) ProtoMessage() {}
 
 func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2014,7 @@ func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCyclesQuery.ProtoReflect.Descriptor instead.
 func (*FinishedCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinishedCyclesQuery) GetParticipant() string {
@@ -1986,7 +2058,7 @@ type AllCyclesQuery struct {
 
 func (x *AllCyclesQuery) Reset() {
 	*x = AllCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2070,7 @@ func (x *AllCyclesQuery) String() string {
 func (*AllCyclesQuery) ProtoMessage() {}
 
 func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2083,7 @@ func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllCyclesQuery.ProtoReflect.Descriptor instead.
 func (*AllCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AllCyclesQuery) GetParticipant() string {
@@ -2066,7 +2138,7 @@ type CycleListPosition struct {
 
 func (x *CycleListPosition) Reset() {
 	*x = CycleListPosition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2150,7 @@ func (x *CycleListPosition) String() string {
 func (*CycleListPosition) ProtoMessage() {}
 
 func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2163,7 @@ func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleListPosition.ProtoReflect.Descriptor instead.
 func (*CycleListPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CycleListPosition) GetLastSequence() uint64 {
@@ -2173,7 +2245,7 @@ type InFlightListStep struct {
 
 func (x *InFlightListStep) Reset() {
 	*x = InFlightListStep{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2257,7 @@ func (x *InFlightListStep) String() string {
 func (*InFlightListStep) ProtoMessage() {}
 
 func (x *InFlightListStep) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2270,7 @@ func (x *InFlightListStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightListStep.ProtoReflect.Descriptor instead.
 func (*InFlightListStep) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InFlightListStep) GetCursor() uint64 {
@@ -2243,7 +2315,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2327,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2340,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -2319,14 +2391,15 @@ type CoordinatorQueryResult struct {
 	// For CoordinatorStatusQuery.submitted_until_ms: the submission IDs of the cycles without an outcome.
 	UnfinishedIds []string `protobuf:"bytes,64,rep,name=unfinished_ids,json=unfinishedIds,proto3" json:"unfinished_ids,omitempty"`
 	// For CyclesQuery.with_digests: the AbandonCommand.digest of the submission that holds each ID for good, or 0.
-	SubmissionDigests []uint64 `protobuf:"fixed64,65,rep,packed,name=submission_digests,json=submissionDigests,proto3" json:"submission_digests,omitempty"`
+	SubmissionDigests []uint64         `protobuf:"fixed64,65,rep,packed,name=submission_digests,json=submissionDigests,proto3" json:"submission_digests,omitempty"`
+	SettlementBound   *SettlementBound `protobuf:"bytes,66,opt,name=settlement_bound,json=settlementBound,proto3" json:"settlement_bound,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2411,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2424,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -2438,6 +2511,13 @@ func (x *CoordinatorQueryResult) GetSubmissionDigests() []uint64 {
 	return nil
 }
 
+func (x *CoordinatorQueryResult) GetSettlementBound() *SettlementBound {
+	if x != nil {
+		return x.SettlementBound
+	}
+	return nil
+}
+
 type CoordinatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2466,7 +2546,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2558,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2571,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -2596,7 +2676,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2688,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2701,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -2676,7 +2756,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2768,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2781,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -2837,7 +2917,7 @@ type CoordinatorSnapshot struct {
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2929,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2942,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -3134,10 +3214,16 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x03all\x18\n" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
-	"\x04kind\"s\n" +
+	"\x04kind\"\xa7\x01\n" +
 	"\x16CoordinatorStatusQuery\x12+\n" +
 	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\x12,\n" +
-	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\xe5\x01\n" +
+	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\x122\n" +
+	"\x15with_settlement_bound\x18\x03 \x01(\bR\x13withSettlementBound\"\x93\x01\n" +
+	"\x0fSettlementBound\x12(\n" +
+	"\x10first_timeout_ms\x18\x01 \x01(\x03R\x0efirstTimeoutMs\x125\n" +
+	"\x17loss_accepted_before_ms\x18\x02 \x01(\x03R\x14lossAcceptedBeforeMs\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount\"\xe5\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
@@ -3185,7 +3271,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\x96\x04\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xde\x04\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3198,7 +3284,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\ris_cancelling\x18> \x01(\bH\x00R\fisCancelling\x88\x01\x01\x12)\n" +
 	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMs\x12%\n" +
 	"\x0eunfinished_ids\x18@ \x03(\tR\runfinishedIds\x12-\n" +
-	"\x12submission_digests\x18A \x03(\x06R\x11submissionDigestsB\x10\n" +
+	"\x12submission_digests\x18A \x03(\x06R\x11submissionDigests\x12F\n" +
+	"\x10settlement_bound\x18B \x01(\v2\x1b.cervane.v1.SettlementBoundR\x0fsettlementBoundB\x10\n" +
 	"\x0e_is_cancelling\"\xcf\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
@@ -3291,7 +3378,7 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
@@ -3314,94 +3401,96 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*LedgerCondition)(nil),        // 18: cervane.v1.LedgerCondition
 	(*CoordinatorQuery)(nil),       // 19: cervane.v1.CoordinatorQuery
 	(*CoordinatorStatusQuery)(nil), // 20: cervane.v1.CoordinatorStatusQuery
-	(*CyclesQuery)(nil),            // 21: cervane.v1.CyclesQuery
-	(*InFlightCyclesQuery)(nil),    // 22: cervane.v1.InFlightCyclesQuery
-	(*FinishedCyclesQuery)(nil),    // 23: cervane.v1.FinishedCyclesQuery
-	(*AllCyclesQuery)(nil),         // 24: cervane.v1.AllCyclesQuery
-	(*CycleListPosition)(nil),      // 25: cervane.v1.CycleListPosition
-	(*InFlightListStep)(nil),       // 26: cervane.v1.InFlightListStep
-	(*RecentCyclesQuery)(nil),      // 27: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 28: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 29: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 30: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 31: cervane.v1.CycleRecord
-	(*CoordinatorSnapshot)(nil),    // 32: cervane.v1.CoordinatorSnapshot
-	(*Actor)(nil),                  // 33: cervane.v1.Actor
-	(*CloseProposal)(nil),          // 34: cervane.v1.CloseProposal
-	(*CycleSubmission)(nil),        // 35: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 36: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 37: cervane.v1.Error
-	(*Cycle)(nil),                  // 38: cervane.v1.Cycle
-	(CycleStatus)(0),               // 39: cervane.v1.CycleStatus
-	(*ShardDayStatus)(nil),         // 40: cervane.v1.ShardDayStatus
-	(*SwapTerms)(nil),              // 41: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 42: cervane.v1.Leg
+	(*SettlementBound)(nil),        // 21: cervane.v1.SettlementBound
+	(*CyclesQuery)(nil),            // 22: cervane.v1.CyclesQuery
+	(*InFlightCyclesQuery)(nil),    // 23: cervane.v1.InFlightCyclesQuery
+	(*FinishedCyclesQuery)(nil),    // 24: cervane.v1.FinishedCyclesQuery
+	(*AllCyclesQuery)(nil),         // 25: cervane.v1.AllCyclesQuery
+	(*CycleListPosition)(nil),      // 26: cervane.v1.CycleListPosition
+	(*InFlightListStep)(nil),       // 27: cervane.v1.InFlightListStep
+	(*RecentCyclesQuery)(nil),      // 28: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 29: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 30: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 31: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 32: cervane.v1.CycleRecord
+	(*CoordinatorSnapshot)(nil),    // 33: cervane.v1.CoordinatorSnapshot
+	(*Actor)(nil),                  // 34: cervane.v1.Actor
+	(*CloseProposal)(nil),          // 35: cervane.v1.CloseProposal
+	(*CycleSubmission)(nil),        // 36: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 37: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 38: cervane.v1.Error
+	(*Cycle)(nil),                  // 39: cervane.v1.Cycle
+	(CycleStatus)(0),               // 40: cervane.v1.CycleStatus
+	(*ShardDayStatus)(nil),         // 41: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 42: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 43: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
 	12, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
 	4,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
-	33, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
-	34, // 4: cervane.v1.CoordinatorRequest.close_proposal:type_name -> cervane.v1.CloseProposal
-	33, // 5: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
-	35, // 6: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	36, // 7: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	34, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
+	35, // 4: cervane.v1.CoordinatorRequest.close_proposal:type_name -> cervane.v1.CloseProposal
+	34, // 5: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
+	36, // 6: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	37, // 7: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
 	6,  // 8: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
 	10, // 9: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	37, // 10: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	37, // 11: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	38, // 12: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	38, // 10: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	38, // 11: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	39, // 12: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
 	8,  // 13: cervane.v1.FinderLeaseRequest.checkpoint:type_name -> cervane.v1.MissCheckpoint
 	9,  // 14: cervane.v1.MissCheckpoint.participants:type_name -> cervane.v1.MissCount
 	9,  // 15: cervane.v1.MissCheckpoint.debts:type_name -> cervane.v1.MissCount
 	8,  // 16: cervane.v1.FinderLease.checkpoint:type_name -> cervane.v1.MissCheckpoint
-	38, // 17: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	39, // 17: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
 	17, // 18: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
 	13, // 19: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
 	14, // 20: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
 	15, // 21: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
 	16, // 22: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	36, // 23: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	39, // 24: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	36, // 25: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	37, // 23: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	40, // 24: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	37, // 25: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
 	0,  // 26: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
 	18, // 27: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
 	20, // 28: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	21, // 29: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	22, // 30: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	23, // 31: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	27, // 32: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	24, // 33: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	39, // 34: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	39, // 35: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	39, // 36: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	26, // 37: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
-	39, // 38: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	37, // 39: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	29, // 40: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	38, // 41: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	40, // 42: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
-	30, // 43: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	17, // 44: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 45: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	39, // 46: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	36, // 47: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 48: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	41, // 49: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	42, // 50: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 51: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	36, // 52: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	30, // 53: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	16, // 54: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	17, // 55: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 56: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	31, // 57: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	34, // 58: cervane.v1.CoordinatorSnapshot.close_proposal:type_name -> cervane.v1.CloseProposal
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	22, // 29: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	23, // 30: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	24, // 31: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	28, // 32: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	25, // 33: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	40, // 34: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	40, // 35: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	40, // 36: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	27, // 37: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
+	40, // 38: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	38, // 39: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	30, // 40: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	39, // 41: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	41, // 42: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	21, // 43: cervane.v1.CoordinatorQueryResult.settlement_bound:type_name -> cervane.v1.SettlementBound
+	31, // 44: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	17, // 45: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 46: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	40, // 47: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	37, // 48: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 49: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	42, // 50: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	43, // 51: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 52: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	37, // 53: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	31, // 54: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	16, // 55: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	17, // 56: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 57: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	32, // 58: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	35, // 59: cervane.v1.CoordinatorSnapshot.close_proposal:type_name -> cervane.v1.CloseProposal
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -3422,15 +3511,15 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_All)(nil),
 		(*CoordinatorQuery_UndecidedUntilDate)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[29].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[27].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

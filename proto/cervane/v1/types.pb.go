@@ -2330,8 +2330,11 @@ type Cycle struct {
 	// other. Only the shard decides a refusal's reason and cycle IDs, so a derived refusal has neither.
 	IsDerived bool `protobuf:"varint,131,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`
 	// Set only by MoveFunds, for a repeated request. See WriteResult.duplicate and WriteResult.resent.
-	Duplicate     *bool `protobuf:"varint,260,opt,name=duplicate,proto3,oneof" json:"duplicate,omitempty"`
-	Resent        *bool `protobuf:"varint,261,opt,name=resent,proto3,oneof" json:"resent,omitempty"`
+	Duplicate *bool `protobuf:"varint,260,opt,name=duplicate,proto3,oneof" json:"duplicate,omitempty"`
+	Resent    *bool `protobuf:"varint,261,opt,name=resent,proto3,oneof" json:"resent,omitempty"`
+	// The cycle's ledgers that did not answer a look-up. The statuses of their legs have no times, and no state unless
+	// the cycle is SETTLED. If the shard did not answer either, those legs have only their ledger.
+	UnreadLedgers []uint32 `protobuf:"varint,320,rep,packed,name=unread_ledgers,json=unreadLedgers,proto3" json:"unread_ledgers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2525,6 +2528,13 @@ func (x *Cycle) GetResent() bool {
 		return *x.Resent
 	}
 	return false
+}
+
+func (x *Cycle) GetUnreadLedgers() []uint32 {
+	if x != nil {
+		return x.UnreadLedgers
+	}
+	return nil
 }
 
 // Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
@@ -2759,7 +2769,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xe0\a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x88\b\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -2786,7 +2796,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"is_derived\x18\x83\x01 \x01(\bR\tisDerived\x12\"\n" +
 	"\tduplicate\x18\x84\x02 \x01(\bH\x01R\tduplicate\x88\x01\x01\x12\x1c\n" +
-	"\x06resent\x18\x85\x02 \x01(\bH\x02R\x06resent\x88\x01\x01B\x15\n" +
+	"\x06resent\x18\x85\x02 \x01(\bH\x02R\x06resent\x88\x01\x01\x12&\n" +
+	"\x0eunread_ledgers\x18\xc0\x02 \x03(\rR\runreadLedgersB\x15\n" +
 	"\x13_blocking_leg_indexB\f\n" +
 	"\n" +
 	"_duplicateB\t\n" +

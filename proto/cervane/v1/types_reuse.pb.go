@@ -142,6 +142,7 @@ func (m *Cycle) ResetVT() {
 		}
 		f5 := m.CandidateDebts[:0]
 		f6 := m.LegTimeoutsMs[:0]
+		f7 := m.UnreadLedgers[:0]
 		m.Reset()
 		m.Legs = f0
 		m.SupersededCycleIds = f1
@@ -150,6 +151,7 @@ func (m *Cycle) ResetVT() {
 		m.UnconfirmedLedgers = f4
 		m.CandidateDebts = f5
 		m.LegTimeoutsMs = f6
+		m.UnreadLedgers = f7
 	}
 }
 func (m *Cycle) ReturnToVTPool() {
@@ -4821,6 +4823,82 @@ func (m *Cycle) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Resent = &b
+		case 320:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnreadLedgers = append(m.UnreadLedgers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnreadLedgers) == 0 && cap(m.UnreadLedgers) < elementCount {
+					m.UnreadLedgers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnreadLedgers = append(m.UnreadLedgers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadLedgers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

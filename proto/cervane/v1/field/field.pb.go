@@ -311,6 +311,7 @@ const (
 	CycleIsDerived          = 131
 	CycleDuplicate          = 260
 	CycleResent             = 261
+	CycleUnreadLedgers      = 320
 )
 
 // The fields of LogEntry.
