@@ -188,3 +188,27 @@ func TestLedgerAwaitsNoCloseOfARemovedSchedule(t *testing.T) {
 	f.applyText(2, `post {debtor: "bob" id: "urgent" creditor: "carol" amount: 10 value_date: 20823 urgent: true}`)
 	f.requireOpenDebts(2, "debt=100")
 }
+
+func TestDebtPostedAfterMidnightJoinsNoCycleBeforeTheCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.scheduleMidnightClose()
+	f.applyText(1, `post {debtor: "alice" id: "earlier" creditor: "bob" amount: 1 value_date: 20823}`)
+	f.runUntil(startTimeMS + swap.DayMS)
+	f.applyText(1, `post {debtor: "alice" id: "next" creditor: "bob" amount: 100 value_date: 20823}`,
+		`cancel_obligation {request_id: "cancel" debtor: "alice" id: "debt"}`)
+	lockPairLeg := func(id string, businessDate uint32) pb.LegState {
+		reserve := buildReserve(1, id, businessDate, 100)
+		reserve.Allocations, reserve.Terms.FirstTimeoutMS, reserve.Terms.LeaseUntilMS = nil, f.timeMS+30_000, f.timeMS+30_000
+		return f.applySwapCommand(1, reserve)
+	}
+	f.restartLedger(1)
+	if state := lockPairLeg("early", 0); state != pb.LegRefused {
+		t.Fatalf("before the cut-off, the leg has state=%s, expected %s", state, pb.LegRefused)
+	}
+	f.advanceCloses()
+	f.runUntil(f.timeMS + 1000)
+	if state := lockPairLeg("late", monday+1); state != pb.LegLocked {
+		t.Errorf("after the cut-off, the leg has state=%s, expected %s", state, pb.LegLocked)
+	}
+	f.requireOpenDebts(1, "earlier=1", "next=100")
+}

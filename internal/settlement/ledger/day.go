@@ -181,8 +181,8 @@ func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResu
 	}
 	state := l.replaceDayState()
 	state.Days = append(state.Days, day)
-	if day.PayDue && l.timeMS < l.getDueTimeMS(day.Date+1) {
-		l.awaitClose(day.Date)
+	if day.PayDue {
+		l.awaitClose(day.Date, l.timeMS)
 	}
 	if storesAction || command.IsReapplied {
 		l.addCloseAction(day)

@@ -17,7 +17,7 @@ const maxCloseDelayMS = 5 * 60_000
 func (l *Ledger) updateAwaitedClose(previousTimeMS int64) {
 	// Every scheduled time is a whole second.
 	if zone := l.days.GetTimeZone(); zone.GetPayingSchedule() != nil && l.timeMS/1000 != previousTimeMS/1000 {
-		l.awaitClose(calendar.FindScheduledDate(zone.PayingSchedule, zone, previousTimeMS+1, l.timeMS))
+		l.awaitClose(calendar.FindScheduledDate(zone.PayingSchedule, zone, previousTimeMS+1, l.timeMS), previousTimeMS)
 	}
 	awaited := l.days.GetAwaitedClose()
 	if awaited == nil {
@@ -34,10 +34,12 @@ func (l *Ledger) updateAwaitedClose(previousTimeMS int64) {
 	}
 }
 
-// awaitClose takes the date of a paying close, or 0.
-func (l *Ledger) awaitClose(date uint32) {
-	if l.version >= machine.VersionAwaitedCloses && date > l.days.GetAwaitedClose().GetDate() {
-		l.replaceDayState().AwaitedClose = &pb.AwaitedClose{Date: date, UntilMs: l.timeMS + maxCloseDelayMS}
+// awaitClose takes the date of a paying close, or 0. It does nothing if the next value date had started at startedUntilMS,
+// because a release cannot be undone.
+func (l *Ledger) awaitClose(date uint32, startedUntilMS int64) {
+	nextDueAtMS := l.getDueTimeMS(date + 1)
+	if l.version >= machine.VersionAwaitedCloses && date > l.days.GetAwaitedClose().GetDate() && nextDueAtMS > startedUntilMS {
+		l.replaceDayState().AwaitedClose = &pb.AwaitedClose{Date: date, UntilMs: l.timeMS + maxCloseDelayMS, NextDueAtMs: nextDueAtMS}
 	}
 }
 
@@ -47,10 +49,10 @@ func (l *Ledger) awaitsClose(source debts.Ref) bool {
 	return awaited != nil && source.GetAttributes().ValueDate > awaited.Date
 }
 
-// getReleaseTimeMS returns the latest due time whose deferred obligations may be released.
+// getReleaseTimeMS returns the latest due time whose obligations may become nettable. It never decreases.
 func (l *Ledger) getReleaseTimeMS() int64 {
 	if awaited := l.days.GetAwaitedClose(); awaited != nil {
-		return min(l.timeMS, l.getDueTimeMS(awaited.Date+1)-1)
+		return min(l.timeMS, awaited.NextDueAtMs-1)
 	}
 	return l.timeMS
 }

@@ -107,6 +107,9 @@ func (l *Ledger) acceptPost(write *preparedWrite, debtor int32) {
 	if attributes := &write.Post.Attributes; l.days.GetTimeZone() != nil && attributes.ValueDate != 0 {
 		attributes.DueAtMS = cmp.Or(attributes.DueAtMS, l.getDueTimeMS(attributes.ValueDate))
 	}
+	releaseTimeMS := l.getReleaseTimeMS()
+	write.AwaitsRelease = releaseTimeMS < l.timeMS &&
+		cmp.Or(write.Post.Attributes.DueAtMS, l.getDueTimeMS(write.Post.Attributes.ValueDate)) > releaseTimeMS
 	if write.Post.Attributes.Extension != "" {
 		// A small urgent obligation may displace a larger one from the window.
 		l.invalidateProbes(debts.HashPair(write.Parties))

@@ -56,7 +56,7 @@ func (l *Ledger) requestRelease(count int) *pb.LedgerResult {
 
 // awaitsRelease reports whether an obligation that is due is not nettable yet, and will be after further entries.
 func (l *Ledger) awaitsRelease() bool {
-	return l.getAllDebts().HasUnmarkedDue(l.timeMS) || l.HasReleaseBacklog()
+	return l.getAllDebts().HasUnmarkedDue(l.getReleaseTimeMS()) || l.HasReleaseBacklog()
 }
 
 // exchangeDeferredDebts runs at the end of an entry, without workers. previousTimeMS is the time of the entry before.
@@ -84,7 +84,7 @@ func (l *Ledger) exchangeDeferredDebts(previousTimeMS int64) {
 // queue, so no queued leg refers to it.
 func (l *Ledger) deferObligations(maxCount int) {
 	for ; maxCount > 0; maxCount-- {
-		due, isFound := l.getAllDebts().TakeDueObligation(l.timeMS)
+		due, isFound := l.getAllDebts().TakeDueObligation(l.getReleaseTimeMS())
 		if !isFound {
 			l.debts.EvictNotDue(maxCount, func(partition int, source debts.Ref) {
 				l.deferred.AddObligation(partition, source, l.version >= machine.VersionUrgentFirst && source.GetRecord().IsUrgent())

@@ -6,10 +6,10 @@
 
 **Cause.** A ledger starts a value date by its own clock, and a gateway begins the close at its next poll. Only ledgers 1 and 2 knew the schedule.
 
-**Fix.** Every ledger gets a paying schedule with the time zone. From the scheduled time to its cut-off, it releases no later value date, and its intraday rounds stop at such a debt.
+**Fix.** Every ledger gets a paying schedule with the time zone. From the scheduled time to its cut-off, it releases no later value date, defers the posts of one, and stops its intraday rounds at such a debt.
 A paying close that an operator begins before midnight has the same effect.
 
 **Cost.** The next date's urgent debts wait for the close. That wait ends after 5 minutes if no close begins, and once a leg in doubt delays the cut-off, because an outage must not stop a whole value date.
-A debt of the next date that is posted during the wait can still join a cycle. The audit cannot tell such a payment from that of a date which is closed late.
+A debt that a member changes during the wait, or that a submitted cycle names, is due at once. The audit cannot tell such a payment from that of a date which is closed late.
 
-**Tests.** `TestNextValueDateWaitsForCloseAtMidnight` and `TestNextValueDateStartsIfScheduledCloseDoesNotBegin`.
+**Tests.** `TestNextValueDateWaitsForCloseAtMidnight`, `TestDebtPostedAfterMidnightJoinsNoCycleBeforeTheCutOff` and `TestNextValueDateStartsIfScheduledCloseDoesNotBegin`.

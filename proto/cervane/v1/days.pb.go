@@ -1471,9 +1471,11 @@ func (x *DayState) GetAwaitedClose() *AwaitedClose {
 
 // AwaitedClose delays the value dates after date until the cut-off of date, or until until_ms if its close has not begun.
 type AwaitedClose struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Date          uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Date    uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	UntilMs int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// The start of the next value date, in the zone of the time at which the wait began.
+	NextDueAtMs   int64 `protobuf:"varint,3,opt,name=next_due_at_ms,json=nextDueAtMs,proto3" json:"next_due_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *AwaitedClose) GetDate() uint32 {
 func (x *AwaitedClose) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *AwaitedClose) GetNextDueAtMs() int64 {
+	if x != nil {
+		return x.NextDueAtMs
 	}
 	return 0
 }
@@ -3343,10 +3352,11 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\x04R\x12movedArchiveCursor\x12@\n" +
 	"\x0eclose_proposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12=\n" +
 	"\rcalendar_copy\x18\x1f \x01(\v2\x18.cervane.v1.CalendarCopyR\fcalendarCopy\x12=\n" +
-	"\rawaited_close\x18  \x01(\v2\x18.cervane.v1.AwaitedCloseR\fawaitedClose\"=\n" +
+	"\rawaited_close\x18  \x01(\v2\x18.cervane.v1.AwaitedCloseR\fawaitedClose\"b\n" +
 	"\fAwaitedClose\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xad\x01\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12#\n" +
+	"\x0enext_due_at_ms\x18\x03 \x01(\x03R\vnextDueAtMs\"\xad\x01\n" +
 	"\rCloseProposal\x12#\n" +
 	"\rprevious_date\x18\x01 \x01(\rR\fpreviousDate\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\rR\x04date\x12\x17\n" +

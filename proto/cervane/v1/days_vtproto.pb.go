@@ -1248,6 +1248,11 @@ func (m *AwaitedClose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextDueAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDueAtMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
 		i--
@@ -3335,6 +3340,9 @@ func (m *AwaitedClose) SizeVT() (n int) {
 	}
 	if m.UntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
+	}
+	if m.NextDueAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextDueAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7328,6 +7336,25 @@ func (m *AwaitedClose) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextDueAtMs", wireType)
+			}
+			m.NextDueAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextDueAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -71,6 +71,8 @@ type PreparedPost struct {
 	Key     machine.IDKey
 	// IDHash is the hash of the obligation's ID, and debtDigest the result of ComputeDigest.
 	IDHash, DebtDigest uint64
+	// AwaitsRelease gives the obligation FlagNotDue even if its due time has come.
+	AwaitsRelease bool
 }
 
 // AddPosted opens the obligation of an accepted post whose parties have accounts, and adds its record to the output.
@@ -84,7 +86,7 @@ func (d *Partition) AddPosted(write *PreparedPost, sequence uint64, timeMS int64
 	if !write.Post.Attributes.IsEmpty() {
 		attributes := write.Post.Attributes
 		attributes.DueAtMS = cmp.Or(attributes.DueAtMS, int64(attributes.ValueDate)*swap.DayMS)
-		if attributes.DueAtMS > timeMS {
+		if attributes.DueAtMS > timeMS || write.AwaitsRelease {
 			added.flags = FlagNotDue
 		}
 		d.attributes = attributes.AppendFields(d.attributes)
