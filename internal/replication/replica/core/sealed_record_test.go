@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // shutDownMember seals the member's record as the driver does, and returns the disk and the record on it.
@@ -116,4 +117,14 @@ func TestMemberRebootsAfterAShutdownBeforeASuccessorsSurvey(t *testing.T) {
 	g.bootMember(1, disk, sealed)
 	g.runFor(longAbsence)
 	g.expectServing(1, g.members...)
+}
+
+func TestDelayedReportRevivesNoSealedRecord(t *testing.T) {
+	other := &peer{recordID: 7}
+	other.observeRecordID(&pb.MemberReport{RecordId: 8, SealedRecordId: 7})
+	other.observeRecordID(&pb.MemberReport{RecordId: 7, IsRecordCurrent: true})
+	other.observeRecordID(&pb.MemberReport{RecordId: 9, SealedRecordId: 7})
+	if other.recordID != 0 {
+		t.Errorf("record_id=%d, expected 0 after a second use of the seal", other.recordID)
+	}
 }

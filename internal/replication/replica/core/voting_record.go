@@ -136,7 +136,8 @@ func (c *Core) isRecordCurrent() bool {
 func (p *peer) observeRecordID(report *pb.MemberReport) {
 	switch {
 	case p.sealedRecordID != 0 && report.GetRecordId() == p.sealedRecordID:
-		// The report was delayed since before the peer's shutdown.
+		// The report is from before the peer's shutdown, or from a run that has outdated its later record.
+		p.recordID = 0
 	case report.GetIsRecordCurrent():
 		p.recordID = report.GetRecordId()
 	case p.recordID != 0 && report.GetSealedRecordId() == p.recordID:
