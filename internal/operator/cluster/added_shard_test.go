@@ -8,7 +8,9 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func waitForUnavailableLedger(t *testing.T, started *clustertest.Cluster, shard uint32) {
@@ -63,4 +65,22 @@ func TestAddedShardGetsNoCycleWhileALedgerIsSilent(t *testing.T) {
 	}
 	_, err := started.AddNodes(t.Context(), addition)
 	requireErrorContaining(t, err, "shard=2 has not reached every ledger")
+}
+
+func TestKnownIssueAddedShardSettlesASubmissionWithoutTheInitialShard(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	addNodes(t, started.Access, newAddition(config.RoleCoordinator))
+	id := "cycle"
+	for (swap.Shards{Count: 2, AddedCount: 1}).GetLast(id) != 2 {
+		id += "x"
+	}
+	api := started.NewOperatorClient()
+	submission := &pb.CycleSubmission{SubmissionId: id, Amount: 5, Legs: postMutualDebts(t, api, id, [2]uint32{1, 2})}
+	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator/1"})
+	cycle, err := api.SubmitCycle(t.Context(), submission)
+	if err == nil && cycle.Status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		err = fmt.Errorf("status=%s, expected SETTLED", cycle.Status)
+	}
+	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_REFUSED", err)
 }

@@ -49,7 +49,7 @@ func TestMovedReplicaResumesWithoutAPeerThatHasJustCrashed(t *testing.T) {
 	started.KillMachine(started.GetHost("3"))
 	release()
 	started.RefreshConfig(t.Context())
-	requireNoError(t, started.Access.WaitUntilReady(newWaitContext(t), firstLedgerIDs[:2]...))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t), firstLedgerIDs[:2]...))
 	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
 		t.Errorf("balance = %d, expected 200", balance)
 	}
@@ -80,7 +80,7 @@ func TestMachineRebootsAfterAShutdownWhileAnotherIsDown(t *testing.T) {
 	}
 	dataDirectory, oldDisk := started.GetMachinePath(started.GetHost("1"), "data", firstLedgerIDs[0].String()), t.TempDir()
 	rebootMachine(func() { requireNoError(t, os.CopyFS(oldDisk, os.DirFS(dataDirectory))) })
-	requireNoError(t, started.Access.WaitUntilReady(newWaitContext(t), firstLedgerIDs[:2]...))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t), firstLedgerIDs[:2]...))
 	depositOnFirstLedger(t, api, "second")
 
 	// The disk of the first shutdown has a sealed record too, which has been used.
