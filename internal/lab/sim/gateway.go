@@ -229,7 +229,10 @@ func (g *gateway) lookUpCycle(submissionID string, done func(cycle *pb.Cycle)) {
 	g.startTask(func() {
 		_, wasReported := w.rules.outcomes[submissionID]
 		cycle, isConclusive := g.resolver.FindBySubmissionID(context.Background(), submissionID)
-		if cycle.GetStatus().IsFinal() {
+		if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_SETTLED && cycle.IsDerived && len(cycle.UnreadLedgers) > 0 {
+			// The auditor compares every leg of a cycle's first outcome, and gets them from the shard's stream.
+			w.rules.observeOutcome(cycle)
+		} else if cycle.GetStatus().IsFinal() {
 			w.observeOutcome(cycle)
 		} else if cycle == nil && isConclusive && wasReported {
 			w.rules.observeVanishedOutcome(submissionID)

@@ -99,6 +99,9 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 	if len(cycle.UnconfirmedLedgers) > 0 {
 		writeCells(writer, "MAY BE IN ESCROW ON", cycle.UnconfirmedLedgers)
 	}
+	if len(cycle.UnreadLedgers) > 0 {
+		writeCells(writer, "UNREAD LEDGERS", cycle.UnreadLedgers)
+	}
 	writeLegs(s, writer, cycle)
 	if len(cycle.CandidateDebts) > 0 {
 		fmt.Fprintln(writer, "\nThe legs that reserved nothing were for these debts:")
@@ -204,12 +207,18 @@ func newCycleWatchCommand(connection *connectionFlags) *cobra.Command {
 			if len(s.arguments) == 0 {
 				return printNewOutcomes(s)
 			}
-			cycle, err := findCycle(s, s.arguments[0])
-			if err != nil {
-				return err
+			id := s.arguments[0]
+			request := &pb.GetCycleRequest{SubmissionId: id}
+			// Only an ID with the form of a cycle ID needs a look-up, which can be UNAVAILABLE while a watch waits.
+			if _, formError := swap.ParseCycleID(id); formError == nil {
+				cycle, err := findCycle(s, id)
+				if err != nil {
+					return err
+				}
+				request.SubmissionId = cycle.SubmissionId
 			}
 			return printWatch(s, cycleTable, func() (*connect.ServerStreamForClient[pb.Cycle], error) {
-				return s.api.WatchCycle(s.ctx, &pb.GetCycleRequest{SubmissionId: cycle.SubmissionId})
+				return s.api.WatchCycle(s.ctx, request)
 			})
 		}),
 	}

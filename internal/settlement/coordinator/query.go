@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -40,6 +41,9 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 	switch kind := query.Kind.(type) {
 	case *pb.CoordinatorQuery_Status:
 		result.Status = m.GetStatus()
+		if kind.Status.GetWithSettlementBound() {
+			return m.prepareSettlementBoundQuery(), nil
+		}
 		return m.prepareUnfinishedQuery(kind.Status), nil
 	case *pb.CoordinatorQuery_Cycles:
 		return m.prepareCyclesQuery(kind.Cycles)
@@ -73,6 +77,27 @@ func (m *Machine) prepareUnfinishedQuery(query *pb.CoordinatorStatusQuery) query
 				result.UnfinishedIds = append(result.UnfinishedIds, id)
 			}
 		}
+		return nil
+	}
+}
+
+// prepareSettlementBoundQuery returns nil if a finished cycle with a claim may be PARTIAL.
+func (m *Machine) prepareSettlementBoundQuery() queryStep {
+	if m.outcomeCounts[pb.CycleStatus_CYCLE_STATUS_PARTIAL][reasonNone] > 0 {
+		return nil
+	}
+	records := m.records.captureView()
+	bound := &pb.SettlementBound{
+		FirstTimeoutMs: math.MaxInt64, LossAcceptedBeforeMs: m.lossAcceptedBeforeMS, ShardCount: m.policy.GetShardCount(),
+	}
+	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		defer records.Release()
+		for record := range records.iterateRecords() {
+			if !record.HasOutcome() {
+				bound.FirstTimeoutMs = min(bound.FirstTimeoutMs, record.Terms.FirstTimeoutMS)
+			}
+		}
+		result.SettlementBound = bound
 		return nil
 	}
 }

@@ -190,6 +190,9 @@ func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
 		// The shard may not know the ID, and must bind it before a reuse does.
 		t.addRefusal(&pb.DerivedRefusal{Submission: derived.submission, Reason: swap.ReasonAbandoned})
 	}
+	if mayHaveLoggedOutcome(cycle, derived.views) && t.hasOutageTimedOut() {
+		cycle.Status = pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED
+	}
 	MarkDerived(cycle)
 	t.updateWaiter(pending, cycle, derived.isUsed)
 }
@@ -216,7 +219,7 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle, isStarted bool)
 		t.answerLocked(pending, cycle, nil, now)
 	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
 		t.requestCheckLocked(pending)
-	case pending.binding == bindingAccepted || cycle.CycleId != "":
+	case isKnown(cycle) && (pending.binding == bindingAccepted || cycle.CycleId != ""):
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)
 	case !pending.isAnswered:

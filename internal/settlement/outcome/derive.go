@@ -30,6 +30,8 @@ type derivation struct {
 	contentQuery
 	// These are set only for the finder's own cycle.
 	deadlineMS, minFirstTimeoutMS int64
+	// bounds is nil if the shard has given the status.
+	bounds *SettlementBounds
 
 	// cycle is nil if no reachable ledger has a trace of the submission.
 	cycle *pb.Cycle
@@ -66,6 +68,7 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 			query.SubmissionIds[index], query.Digests = next.submissionID, append(query.Digests, next.digest)
 		}
 		for index, views := range r.readSubmissions(ctx, ledgers, query) {
+			pending[index].bounds = r.bounds
 			pending[index].observeViews(views)
 		}
 		if round == maxMarkerRounds {

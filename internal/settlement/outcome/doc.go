@@ -36,6 +36,12 @@
 // so that any one of them proves it later. One ledger also records the time of a derived outcome, which GetCycle
 // returns as answered_at_ms.
 //
+// # Logged outcomes without the shard
+//
+// Each second, a gateway reads the ledgers' times and then each shard's settlement bound, by which one claim proves
+// SETTLED. A cycle that no bound covers, and that has no open leg on a reachable ledger, has no status until its shard
+// or its other ledgers answer: IN_DOUBT could contradict an outcome that the shard has reported.
+//
 // # Ended swaps
 //
 // A ledger applies commands without reading its journal. Until a claimed swap's reservations would have lapsed, a

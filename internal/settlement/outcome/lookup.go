@@ -10,7 +10,8 @@ import (
 )
 
 // FindBySubmissionID returns nil for an unknown cycle. isConclusive is then true only
-// if the shard and every ledger said so: a ledger alone may hold a refusal.
+// if the shard and every ledger said so: a ledger alone may hold a refusal. A cycle has no status if no shard has
+// given it, and only its unread_ledgers can tell whether it has an outcome.
 func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool) {
 	// The finder submits to any shard.
 	shards := r.shards
@@ -77,8 +78,10 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && mayBeReuse {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
-	if isIncompleteSettlement(found.cycle) {
-		return nil, false
+	found.cycle.UnreadLedgers = listSilentLedgers(listLedgers(found.cycle), found.views)
+	if mayHaveLoggedOutcome(found.cycle, found.views) {
+		found.cycle.Status = pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED
+		return found.cycle, false
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
@@ -186,6 +189,8 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 			r.adoptRecordedRefunds(ctx, r.newRoundWithout(found), cycle)
 		}
 	}
+	completeLegStatuses(cycle)
+	cycle.UnreadLedgers = listSilentLedgers(listLedgers(cycle), found.views)
 	setUnconfirmedLedgers(cycle, found.views)
 	cycle.AnsweredAtMs = findAnswerTime(found.views)
 	return found

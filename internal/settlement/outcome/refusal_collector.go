@@ -19,11 +19,12 @@ type refusalPage struct {
 
 // CollectRefusals takes the refusals that the ledgers keep for the shard, whichever gateway has reported
 // them, and confirms those that the shard has logged. CheckWaiters logs them.
-// Calls must not overlap.
+// It then renews the shard's settlement bound. Calls must not overlap.
 func (t *Tracker) CollectRefusals(ctx context.Context) {
 	t.environment.RunConcurrently(len(t.ledgers), len(t.ledgers), func(index int) {
 		t.collectFromLedger(ctx, t.ledgers[index], &t.refusalPages[index])
 	})
+	t.readSettlementBound(ctx)
 }
 
 func (t *Tracker) collectFromLedger(ctx context.Context, ledger uint32, page *refusalPage) {
@@ -34,8 +35,11 @@ func (t *Tracker) collectFromLedger(ctx context.Context, ledger uint32, page *re
 	}
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_UnloggedRefusals{UnloggedRefusals: uint32(t.config.Shard)}}
 	result := t.environment.QueryLedger(ctx, ledger, query, probeTimeout)
-	if result != nil && t.config.Shard == 1 {
-		t.upgradeMarkers(ctx, ledger)
+	if result != nil {
+		t.ledgerTimesMS[ledger-1] = result.TimeMs
+		if t.config.Shard == 1 {
+			t.upgradeMarkers(ctx, ledger)
+		}
 	}
 	if result.GetRefusalPosition() == nil {
 		return

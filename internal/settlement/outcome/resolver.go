@@ -48,11 +48,12 @@ type Resolver struct {
 	ledgers []uint32
 	shards  []int
 	layout  swap.Shards
+	bounds  *SettlementBounds
 }
 
 // NewResolver returns the Resolver of a cluster.
 func NewResolver(environment Environment, ledgerCount int, shards swap.Shards) *Resolver {
-	r := &Resolver{environment: environment, layout: shards}
+	r := &Resolver{environment: environment, layout: shards, bounds: &SettlementBounds{}}
 	for index := range ledgerCount {
 		r.ledgers = append(r.ledgers, uint32(index+1))
 	}

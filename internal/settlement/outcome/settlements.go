@@ -40,7 +40,8 @@ func (d *derivation) listSettledDigests() []uint64 {
 
 // listUnrecordedLedgers returns the reachable ledgers of a SETTLED cycle that lack its record.
 func (d *derivation) listUnrecordedLedgers() []uint32 {
-	if d.cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+	// The digests of a record need every leg.
+	if d.cycle.GetStatus() != statusSettled || slices.ContainsFunc(d.cycle.Legs, swap.IsUnknownLeg) {
 		return nil
 	}
 	return slices.DeleteFunc(listLedgers(d.cycle), func(ledger uint32) bool {
@@ -63,13 +64,15 @@ func (r *Resolver) recordSettlements(ctx context.Context, derivations ...*deriva
 	})
 }
 
-// applyRecordedSettlement makes cycle, which is derived from views and may be nil, SETTLED if a view has that record.
+// applyRecordedSettlement makes cycle, which is derived from views and may be nil, SETTLED if a view has that record,
+// or if the settlement bounds cover it.
 // A waiter cannot compare the legs on an unreachable ledger, so isRivalRecord compares the digests.
 func (d *derivation) applyRecordedSettlement(cycle *pb.Cycle, views ledgerViews) {
-	if hasRecord(views, (*pb.SubmissionRecord).GetIsSettled) && !cycle.Status.IsFinal() {
+	if hasRecord(views, (*pb.SubmissionRecord).GetIsSettled) && !cycle.Status.IsFinal() ||
+		d.bounds != nil && d.bounds.isSettled(cycle, views) {
 		cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_SETTLED, nil
+		completeLegStatuses(cycle)
 		for _, status := range cycle.LegStatuses {
-			status.State = cmp.Or(status.State, pb.LegClaimed)
 			cycle.FinishedAtMs = max(cycle.FinishedAtMs, status.ReleasedAtMs)
 		}
 		if d.submission != nil {
@@ -78,7 +81,12 @@ func (d *derivation) applyRecordedSettlement(cycle *pb.Cycle, views ledgerViews)
 	}
 }
 
-// isIncompleteSettlement reports whether cycle is SETTLED by that record, and lacks the legs of an unreachable ledger.
-func isIncompleteSettlement(cycle *pb.Cycle) bool {
-	return cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED && slices.ContainsFunc(cycle.Legs, swap.IsUnknownLeg)
+// completeLegStatuses gives each leg of a SETTLED cycle whose state no view contains the state CLAIMED.
+func completeLegStatuses(cycle *pb.Cycle) {
+	if cycle.Status != statusSettled {
+		return
+	}
+	for _, status := range cycle.LegStatuses {
+		status.State = cmp.Or(status.State, pb.LegClaimed)
+	}
 }

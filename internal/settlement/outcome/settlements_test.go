@@ -2,6 +2,7 @@ package outcome_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,9 +54,7 @@ func TestReportedSettlementSurvivesALedgersOutage(t *testing.T) {
 				cycle := readLater(g, submission)
 				if laterName == "look-up without the shard" {
 					// No reachable group has the leg on ledger 1.
-					if cycle, isConclusive := g.resolver.FindBySubmissionID(t.Context(), "cycle"); cycle != nil || isConclusive {
-						t.Errorf("cycle={%v} and is_conclusive=%t, expected neither", cycle, isConclusive)
-					}
+					requireSettledWithout(t, cycle, 1)
 				} else if cycle.GetStatus() != settled || cycle.Legs[1].Payer != "alice" {
 					t.Errorf("reader=%q has cycle={%v}, expected %s with every leg", laterName, cycle, settled)
 				}
@@ -123,27 +122,90 @@ func TestFinderCannotRecordASettlement(t *testing.T) {
 	}
 }
 
-// Ledger 1 has the same record whether or not ledger 2 has claimed.
-func TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger(t *testing.T) {
-	lookUpOnLedger1 := func(isSettled bool) *pb.Cycle {
+// requireSettledWithout requires a SETTLED cycle with two claimed legs that names unreadLedger.
+func requireSettledWithout(t *testing.T, cycle *pb.Cycle, unreadLedger uint32) {
+	t.Helper()
+	isUnclaimed := func(status *pb.LegStatus) bool { return status.State != pb.LegClaimed }
+	if cycle.GetStatus() != settled || len(cycle.LegStatuses) != 2 || slices.ContainsFunc(cycle.LegStatuses, isUnclaimed) ||
+		!slices.Equal(cycle.UnreadLedgers, []uint32{unreadLedger}) {
+		t.Errorf("cycle={%v}, expected SETTLED with 2 claimed legs and unread_ledgers=[%d]", cycle, unreadLedger)
+	}
+}
+
+func TestSettledCycleHasAClaimedLegOnAnUnreadLedger(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	g := newGateway(t, cluster)
+	g.requireAnswer(preparePair(cluster, "cycle", 1, 2), answerSettled)
+	g.unreachableLedgers = []uint32{2}
+	requireSettledWithout(t, g.lookUpCycle("cycle"), 2)
+}
+
+// claimOnLedger1 runs a cycle whose leg on ledger 2 is claimed only if isSettled. Ledger 1 has the same record either way.
+func claimOnLedger1(t *testing.T, cluster *sim.Cluster, isSettled bool) *pb.CycleSubmission {
+	cluster.GetLedger(2).IsWatcherPaused = true
+	cluster.Intercept = func(message *sim.Message) {
+		message.IsLost = !isSettled && message.Ledger == 2 && message.HasCommand(wire.CommandClaim)
+	}
+	submission := preparePair(cluster, "cycle", 1, 2)
+	cluster.Submit(submission)
+	cluster.RunFor(time.Second)
+	if status := cluster.Shard.GetCycle("cycle").Status; (status == settled) != isSettled || cluster.CountLegs("cycle", pb.LegClaimed) == 0 {
+		t.Fatalf("is_settled=%t, and the shard has status=%s, expected a claim", isSettled, status)
+	}
+	return submission
+}
+
+// readBoundAndLoseLedger2 has g read the settlement bound, and then cuts it off from the shard and ledger 2.
+func (g *gateway) readBoundAndLoseLedger2() {
+	g.runFor(time.Second)
+	g.isShardUnreachable, g.unreachableLedgers = true, []uint32{2}
+}
+
+func TestLoggedSettlementIsReadWithoutItsShardAndOneLedger(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	submission, g := claimOnLedger1(t, cluster, true), newGateway(t, cluster)
+	g.readBoundAndLoseLedger2()
+	requireSettledWithout(t, g.lookUpCycle("cycle"), 2)
+	g.requireAnswer(invertNoWait(submission), answerConflict)
+	g.requireAnswer(submission, answerSettled)
+}
+
+func TestSettlementBoundCoversNoUnfinishedCycle(t *testing.T) {
+	t.Parallel()
+	for _, isReadBeforeAdmission := range []bool{false, true} {
 		cluster := sim.NewCluster(t)
-		cluster.GetLedger(2).IsWatcherPaused = true
-		cluster.Intercept = func(message *sim.Message) {
-			message.IsLost = !isSettled && message.Ledger == 2 && message.HasCommand(wire.CommandClaim)
+		g := newGateway(t, cluster)
+		if isReadBeforeAdmission {
+			g.readBoundAndLoseLedger2()
 		}
-		cluster.Submit(preparePair(cluster, "cycle", 1, 2))
-		cluster.RunFor(time.Second)
-		if status := cluster.Shard.GetCycle("cycle").Status; (status == settled) != isSettled {
-			t.Fatalf("is_settled=%t, and the shard has status=%s", isSettled, status)
-		}
-		return newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle")
+		claimOnLedger1(t, cluster, false)
+		g.readBoundAndLoseLedger2()
+		requireNoStatus(t, g.lookUpCycle("cycle"))
+		g.isShardUnreachable = false
+		requireStatus(t, g.lookUpCycle("cycle"), pb.CycleStatus_CYCLE_STATUS_IN_DOUBT)
 	}
-	if cycle := lookUpOnLedger1(false); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
-		t.Fatalf("cycle={%v}, expected IN_DOUBT", cycle)
+}
+
+func requireNoStatus(t *testing.T, cycle *pb.Cycle) {
+	t.Helper()
+	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED || !slices.Equal(cycle.GetUnreadLedgers(), []uint32{2}) {
+		t.Errorf("cycle={%v}, expected no status and unread_ledgers=[2]", cycle)
 	}
-	var err error
-	if status := lookUpOnLedger1(true).GetStatus(); status != settled {
-		err = fmt.Errorf("status=%s, expected %s", status, settled)
-	}
-	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_IN_DOUBT", err)
+}
+
+func TestLoggedSettlementIsNotInDoubtWithoutABound(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	submission, g := claimOnLedger1(t, cluster, true), newIsolatedGateway(t, cluster, 2)
+	requireNoStatus(t, g.lookUpCycle("cycle"))
+	g.requireAnswer(submission, answerUnavailable)
+}
+
+// The gateway has not reached the shard since the settlement. Only a commit before each report could tell it.
+func TestKnownIssueLatestSettlementIsReadWithoutItsShardAndOneLedger(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	claimOnLedger1(t, cluster, true)
+	status := newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle").GetStatus()
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_UNSPECIFIED", compareAnswers(settled.String(), status.String()))
 }

@@ -72,6 +72,8 @@ type Tracker struct {
 	markerUpgrades [wire.MaxLedgers + 1]markerUpgrade
 	// refusalPages is indexed by ledger - 1. Only CollectRefusals uses it.
 	refusalPages []refusalPage
+	// ledgerTimesMS is indexed by ledger - 1, and has the time of its latest answer. Only CollectRefusals uses it.
+	ledgerTimesMS []int64
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
 	lastProgressAt time.Time
 	// lastProbeReplyAt is when the shard last answered a probe, or else when the Tracker was created.
@@ -88,6 +90,7 @@ func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
 		queue:            submissionQueue{createdAt: r.environment.GetTime()},
 		unloggedRefusals: map[string]*pb.DerivedRefusal{}, refusalPages: make([]refusalPage, len(r.ledgers)),
+		ledgerTimesMS: make([]int64, len(r.ledgers)),
 	}
 }
 

@@ -26,7 +26,7 @@ func TestRejectionDuringACheckIsNotTheAnswer(t *testing.T) {
 			received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
 			cluster.RunFor(6 * time.Second)
 			g.beforeCall = func(message any) {
-				if _, isProbe := message.(*pb.CoordinatorQuery); !isProbe {
+				if query, isProbe := message.(*pb.CoordinatorQuery); !isProbe || query.GetStatus().GetWithSettlementBound() {
 					return
 				}
 				g.beforeCall, g.isShardUnreachable = func(any) {}, staysUnreachable

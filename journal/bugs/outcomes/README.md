@@ -41,6 +41,7 @@
 - [Without the shard, a reused ID got the outcome of its first use](reuse-matches-first-use.md) (known issue)
 - [A reuse took the ID of a refused submission](reuse-overtakes-refusal.md)
 - [A set-off leg was claimed after its published timeout](set-off-timeout.md)
+- [A settled cycle showed a claimed leg as unseen](settled-leg-unseen.md)
 - [Two shards admitted one submission ID](shard-count-falls.md)
 - [The limits on submissions in flight counted no bytes](submission-bytes.md)
 - [The unconfirmed cycles lacked a refunded one, and included every old refusal](unconfirmed-cycles.md)

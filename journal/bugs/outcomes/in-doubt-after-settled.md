@@ -22,11 +22,10 @@ tens of thousands of repetitions beyond their bound. Now 4,000 waiters share one
 
 **Tests.** `settlements_test.go` in `internal/settlement/outcome`.
 
-## Still open
+## A settlement that only the shard has logged
 
-A settlement that only the shard has logged reads `IN_DOUBT` while both the shard and one of its ledgers are down
-(`TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger`). The other ledgers then hold the same as if that ledger had not
-claimed, in which case `SETTLED` would be false.
+It read `IN_DOUBT` while both the shard and one of its ledgers were down. An independent test on separate machines also got that from a load of
+reads alone, when both took over a second to answer. The other ledgers hold the same as if that ledger had not claimed.
 
 **Failed attempt.** Gateways answered `UNAVAILABLE` in both states, unless a reachable leg was still open. An independent test on real
 processes showed the cost for a cycle that is really in doubt. When its shard stopped, `GetCycle` changed from `IN_DOUBT` with
@@ -36,6 +35,17 @@ instead of following the cycle to `SETTLED`. That was worse than the bug, so the
 **Failed attempt.** The shard sent the record of each settlement to the cycle's ledgers, as a third write. The look-up then was `UNAVAILABLE`
 instead of `SETTLED`, because no reachable group has the missing ledger's legs. A ledger must not learn who is on another's legs, and `SETTLED` with
 empty legs fails the audit, as above. So the write was not kept: every cycle would pay for it, and only a repeated submission would gain.
+
+**Fix.** It combines the two attempts without their costs; see [the settlement bound](../../decisions/settlement-bound.md). A gateway reports `SETTLED`, with
+`unread_ledgers`, for a claim that the shards' bounds cover. Otherwise a cycle without a reachable open leg has no status: `GetCycle` is `UNAVAILABLE` and
+names the ledgers, and `WatchCycle` and `cycle watch` wait.
+
+**Tests.** `TestLoggedSettlementIsReadWithoutItsShardAndOneLedger`, `TestSettlementBoundCoversNoUnfinishedCycle` and `TestLoggedSettlementIsNotInDoubtWithoutABound`.
+
+## Still open
+
+A settlement that no bound covers is `UNAVAILABLE` without its shard and one ledger (`TestKnownIssueLatestSettlementIsReadWithoutItsShardAndOneLedger`), and so
+is a logged refund until 10 s after its final timeout. Only a commit on the ledgers before each report could prevent that.
 
 A logged refusal also reads `IN_DOUBT` from a ledger that has missed its cancellation, without the shard and the marked ledgers
 (`TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation`). That ledger holds an open leg, as it does when there is no

@@ -34,14 +34,14 @@ func (s *Service) WatchCycle(
 	ctx context.Context, request *pb.GetCycleRequest, stream *connect.ServerStream[pb.Cycle],
 ) error {
 	var lastSent *pb.Cycle
-	for answeredAt := time.Now(); ; {
-		cycle, err := s.getVisibleCycle(ctx, request)
+	for answeredAt, wasFound := time.Now(), false; ; {
+		cycle, err := s.findVisibleCycle(ctx, request)
 		if err = apierror.GetFirst(access.GetTokenEnd(ctx), err); err == nil {
-			answeredAt = time.Now()
-		} else if lastSent == nil || !err.Retryable || time.Since(answeredAt) > streams.WatchIdleTimeout {
+			answeredAt, wasFound = time.Now(), true
+		} else if !wasFound || !err.Retryable || time.Since(answeredAt) > streams.WatchIdleTimeout {
 			return err
 		}
-		if err == nil && !proto.Equal(cycle, lastSent) {
+		if err == nil && hasStatus(cycle) && !proto.Equal(cycle, lastSent) {
 			if err := stream.Send(cycle); err != nil || cycle.GetStatus().IsFinal() {
 				return err
 			}
@@ -53,8 +53,21 @@ func (s *Service) WatchCycle(
 	}
 }
 
-// getVisibleCycle reports another party's cycle exactly as it does an unknown one.
+func hasStatus(cycle *pb.Cycle) bool { return cycle.Status != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED }
+
+// getVisibleCycle is findVisibleCycle, but returns an error for a cycle without a status.
 func (s *Service) getVisibleCycle(ctx context.Context, request *pb.GetCycleRequest) (*pb.Cycle, *pb.Error) {
+	cycle, err := s.findVisibleCycle(ctx, request)
+	if err == nil && !hasStatus(cycle) {
+		return nil, pb.NewError(apierror.Unavailable,
+			"submission_id=%q may have an outcome, but its shard has not given one, and ledgers=%v did not answer",
+			cycle.SubmissionId, cycle.UnreadLedgers)
+	}
+	return cycle, err
+}
+
+// findVisibleCycle reports another party's cycle exactly as it does an unknown one.
+func (s *Service) findVisibleCycle(ctx context.Context, request *pb.GetCycleRequest) (*pb.Cycle, *pb.Error) {
 	if (request.SubmissionId == "") == (request.CycleId == "") {
 		return nil, pb.NewError(apierror.InvalidArgument, "expected exactly one of submission_id and cycle_id")
 	}

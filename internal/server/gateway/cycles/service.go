@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/gateway/presence"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
@@ -37,6 +38,8 @@ type Service struct {
 	trackers   []*outcomeTracker
 	presence   presence.Reporter
 	metrics    cycleMetrics
+
+	settlementBounds outcome.SettlementBounds
 }
 
 type cycleMetrics struct {

@@ -19,7 +19,7 @@ type outcomeTracker struct {
 }
 
 func (s *Service) newResolver(ledgers []*groupclient.Ledger) *outcome.Resolver {
-	return outcome.NewResolver(s.groups.NewOutcomeEnvironment(), len(ledgers), s.config.Shards)
+	return outcome.NewResolver(s.groups.NewOutcomeEnvironment(), len(ledgers), s.config.Shards).UseSettlementBounds(&s.settlementBounds)
 }
 
 func newOutcomeTracker(s *Service, shard *groupclient.Shard) *outcomeTracker {
