@@ -17,18 +17,31 @@ const (
 	maxOwnerBacklog = 100 * time.Millisecond
 	// An owner without unanswered commands is forgotten below minRetainedApplyTime.
 	minRetainedApplyTime = time.Millisecond
+	// An owner's sums of at least minBulkBytes cover bulkRateWindow, so that a pause admits no burst of costly batches.
+	// A smaller sum may be of one command during which the process has stalled.
+	minBulkBytes, bulkRateWindow = 64 << 10, 10 * time.Second
+	// minLimitedBulkApplyTime replaces minLimitedApplyTime for those sums.
+	minLimitedBulkApplyTime = 500 * time.Millisecond
 )
 
 // applyUsage measures a set of commands.
 type applyUsage struct {
 	pendingBytes int
-	// These are moving sums over rateWindow, as of updatedAt.
+	isOwner      bool
+	// These are moving sums over getWindow, as of updatedAt.
 	appliedBytes, applyTime float64
 	updatedAt               time.Duration
 }
 
+func (u *applyUsage) getWindow() time.Duration {
+	if u.isOwner && u.appliedBytes >= minBulkBytes {
+		return bulkRateWindow
+	}
+	return rateWindow
+}
+
 func (u *applyUsage) decaySums(now time.Duration) {
-	weight := max(1-float64(now-u.updatedAt)/float64(rateWindow), 0)
+	weight := max(1-float64(now-u.updatedAt)/float64(u.getWindow()), 0)
 	u.appliedBytes, u.applyTime, u.updatedAt = u.appliedBytes*weight, u.applyTime*weight, now
 }
 
@@ -51,7 +64,11 @@ func (u *applyUsage) removeCommand(now time.Duration, command *Command) {
 
 // exceedsBacklog reports whether the unanswered commands will take over limit to apply, at the recent time for each byte.
 func (u *applyUsage) exceedsBacklog(limit time.Duration) bool {
-	return u.applyTime >= float64(minLimitedApplyTime) && float64(u.pendingBytes)*u.applyTime > float64(limit)*u.appliedBytes
+	minApplyTime := minLimitedApplyTime
+	if u.getWindow() == bulkRateWindow {
+		minApplyTime = minLimitedBulkApplyTime
+	}
+	return u.applyTime >= float64(minApplyTime) && float64(u.pendingBytes)*u.applyTime > float64(limit)*u.appliedBytes
 }
 
 // applyCosts measures a leader's commands in total, and by Command.Owner.
@@ -73,6 +90,7 @@ func (c *applyCosts) addCommand(now time.Duration, command *Command) {
 		c.byOwner = map[uint64]applyUsage{}
 	}
 	usage := c.byOwner[command.Owner]
+	usage.isOwner = true
 	usage.addCommand(now, command.countBytes())
 	c.byOwner[command.Owner] = usage
 }
@@ -95,7 +113,7 @@ func (c *applyCosts) removeCommands(now time.Duration, commands []Command) {
 	if now >= c.prunedAt+rateWindow {
 		c.prunedAt = now
 		maps.DeleteFunc(c.byOwner, func(_ uint64, usage applyUsage) bool {
-			return usage.pendingBytes == 0 && now >= usage.updatedAt+rateWindow
+			return usage.pendingBytes == 0 && now >= usage.updatedAt+usage.getWindow()
 		})
 	}
 }

@@ -68,3 +68,21 @@ func TestCostlyEntriesAreMergedInsteadOfQueued(t *testing.T) {
 		t.Errorf("max_latency=%v with %d entries left, expected at most %v and 1", maxLatency, len(leader.core.batcher.released), maxLag)
 	}
 }
+
+// A rate limit makes its member pause between bursts of batches.
+func TestCostOfBatchesOutlastsAPause(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, _ := g.getRoles()
+	submitBatch := func() error {
+		payload := append([]byte(costlyPayload), make([]byte, minBulkBytes)...)
+		return leader.core.Submit(g.getInstant(), Command{Request: machine.Request{Payload: payload}, Owner: 1, Done: func([]byte, error) {}})
+	}
+	for range 8 {
+		g.requireNoError(submitBatch())
+	}
+	g.runFor(2 * rateWindow)
+	g.commitCommand()
+	if err := errors.Join(submitBatch(), submitBatch(), submitBatch()); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("three further batches have error=%v, expected ErrOverloaded", err)
+	}
+}

@@ -51,7 +51,7 @@ func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) 
 	m.busyUntil = max(m.busyUntil, m.group.now) + m.entryTime
 	entry.FinishStep(machine.NoRequest)
 	for index, request := range entry.Requests {
-		if string(request.Payload) == costlyPayload {
+		if bytes.HasPrefix(request.Payload, []byte(costlyPayload)) {
 			m.busyUntil += costlyApplyTime
 		}
 		entry.FinishStep(index)
