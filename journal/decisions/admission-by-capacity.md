@@ -43,6 +43,18 @@ the limit of 8,000: 70% and 100%. With 30 busy processes, leaders changed about 
 With the same cycles submitted through the SDK, release 0.5.0 had answered 1,525 as settled after 120 s; its audit counted 11,717 settled, 55,377 refused and 12,906 refunded.
 A leftover cluster shared its core for part of that run. Now all 80,000 settled in 35 s (one run each).
 
+A healthy cluster on five cores settled a backlog of 60,000 cycles of two hops within 1.4 s of its resumption, with both builds and in both runs.
+These are the p99 of `cervane bench` on those cores, alternately and with the same seeds. The build also had other changes, and not yet the import's allowance.
+
+| Case | Release 0.5.0 | Now |
+|---|---|---|
+| `tiered-peak --duration 15s` | 572; 586; 591; 598 ms | 580; 585; 593; 597 ms |
+| `bursts --rate 8000 --duration 20s` | 1,248; 1,166; 1,151; 1,251 ms | 1,371; 1,230; 1,187; **8,247** ms |
+| `scarce --rate 10000 --duration 12s` | 3,327; 3,313; 3,375; 3,443 ms | 3,355; 3,243; 3,221; 3,697 ms |
+
+In the worst run, other load had raised a log write to 38 ms, and debts waited 7 s in the finder. The likely cause was an import's share, a quarter of the limit, which does not
+grow once cycles take about a quarter of the drain time. An import now gets up to three quarters of a small limit.
+
 ## Costs
 
 - A burst above 3,000 cycles on an idle cluster waits for its first settlements before the rest starts.

@@ -12,7 +12,7 @@ minutes, and [cancellations](../bugs/api/cancellations-delay-ledger.md) within t
 | A weight for each kind of write, at the gateway | Not built. The cost depends on the ledger's state, and each gateway would grant a whole share. |
 | Refuse new work at any lag, whatever its size | Not built. It refuses everyone during an election, where that helps nobody. |
 | Refuse once the unanswered commands take a second at the measured time for each byte | Chosen as the backstop. It bounds the backlog, but refuses all members alike. |
-| Measure each request, and limit the time of each member's unanswered ones | Chosen. The log is first come, first served, so a bound on what one member has queued bounds the others' wait. Members below a fifth of the time are never refused. |
+| Measure each request, and limit the time of each member's unanswered ones | Chosen. The log is first come, first served, so a bound on what one member has queued bounds the others' wait. A member below a fifth of the time is not refused, or below a twentieth over 10 s if it sends batches. |
 | Split a costly batch over several entries | Not built. A finder could then net a debt between a batch's post and its hold. |
 | A batch window that follows the lag | Built first. It also grew under a plain overload, and doubled the lag at which the leader refuses. |
 | A batch window that follows the time that an entry takes by itself | Chosen, and only while the leader lags. |

@@ -64,6 +64,7 @@ had no late outcome. Each took 40 s of traffic on 8 pinned cores of a machine wi
 | `--rate 4000 --liquidity 0.02` | 1,178,459 | 92,589 | 15.4 s |
 
 Three runs of the seed on release 0.3.0 had none either. So the cause is unknown, the guess is unconfirmed, and no test shows the bug.
+The [collapse under a backlog](../bugs/netting/backlog-collapses-slow-cluster.md) fits that run, which had a backlog after each kill, but that is unconfirmed too.
 
 ## Watcher lag at the required load
 

@@ -17,4 +17,8 @@
 **Suspected cause.** Lack of CPU time: the logs show leaders that lost their quorum within a second of their election. The second runs of the schedules with
 violations had a load average of about 60. They do not rule out another cause.
 
-**Still open.** No fix has been tried, and no test shows these.
+**Fix.** A cluster without CPU time [collapsed under its own backlog](../netting/backlog-collapses-slow-cluster.md), which every outage leaves. It now admits by measured capacity.
+
+**Not shown.** These failures were not reproduced, so that cause is likely but unconfirmed. `cervane chaos --seed 9122 --rate 2000 --duration 40s --set ledger_count=4` on one core passed
+its audit before and after the fix (one run each). From submission to settlement, its slowest cycle took 35.5 s before and 21.3 s after; 2,701 and 773 cycles were refunded.
+The slowest debt waited 113 s and 159 s. A node that gets no CPU time for seconds still counts as paused, and calls to it time out.
