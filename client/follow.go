@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -31,13 +32,19 @@ func (c *Client) FollowLedger(
 	})
 }
 
-// FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes.
+// FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes. With FromTip, it starts at the
+// time of the call, also if the shard is down then.
 func (c *Client) FollowCycles(
 	ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error,
 ) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
-	return followStream(ctx, c, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
+	getStartAgeMS := measureStartAge(request.StartAgeMs)
+	open := func(ctx context.Context, request *pb.StreamCyclesRequest) (*connect.ServerStreamForClient[pb.StreamCyclesResponse], error) {
+		request.StartAgeMs = getStartAgeMS()
+		return c.StreamCycles(ctx, request)
+	}
+	return followStream(ctx, c, open, request, func(batch *pb.StreamCyclesResponse) error {
 		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
 		if !parts.addPart(batch.Shard, batch.Cursor, &batch.Cycles) {
 			return nil
@@ -61,11 +68,36 @@ func (c *Client) FollowParticipant(
 	})
 }
 
-// FollowFlatEvents is like FollowParticipant for flat events, but may repeat some after a failure. Their IDs tell.
+// FollowFlatEvents is like FollowParticipant for flat events, but passes on a large log entry in parts, each with a
+// cursor to resume from. With FromTip, it starts at the time of the call, also on a ledger that is down then.
 func (c *Client) FollowFlatEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.FlatEventBatch) error,
 ) error {
-	return followLedgers(ctx, c, c.StreamFlatEvents, request, handle)
+	getStartAgeMS := measureStartAge(request.StartAgeMs)
+	var cursors map[uint32]uint64
+	// unfinishedPart has the events of the messages that have repeated their ledger's cursor.
+	var unfinishedPart []*pb.FlatEvent
+	open := func(ctx context.Context, request *pb.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[pb.FlatEventBatch], error) {
+		request.StartAgeMs, cursors, unfinishedPart = getStartAgeMS(), maps.Clone(request.AfterCursors), nil
+		return c.StreamFlatEvents(ctx, request)
+	}
+	return followLedgers(ctx, c, open, request, func(batch *pb.FlatEventBatch) error {
+		if len(batch.Events) > 0 && batch.Cursor == cursors[batch.Ledger] {
+			unfinishedPart = append(unfinishedPart, batch.Events...)
+			return nil
+		}
+		if unfinishedPart != nil {
+			batch.Events, unfinishedPart = append(unfinishedPart, batch.Events...), nil
+		}
+		cursors[batch.Ledger] = batch.Cursor
+		return handle(batch)
+	})
+}
+
+// measureStartAge returns a function for the start_age_ms of each request of a follower whose present one is ageMS.
+func measureStartAge(ageMS int64) func() int64 {
+	calledAt := time.Now()
+	return func() int64 { return max(ageMS+time.Since(calledAt).Milliseconds(), 1) }
 }
 
 // followLedgers is followStream for a participant's stream, which has a cursor for each ledger.
@@ -82,8 +114,8 @@ func followLedgers[Message any, Batch interface {
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	// The jitter spreads the members' new streams when a ledger is down for all of them.
-	silenceTimeout := c.transport.silenceTimeout + rand.N(c.transport.silenceTimeout/2+1)
-	silences := &ledgerSilences{timeout: silenceTimeout}
+	silenceTimeout := min(c.transport.silenceTimeout, progressTimeout)
+	silences := &ledgerSilences{timeout: silenceTimeout + rand.N(silenceTimeout/2+1)}
 	var ledgerCount uint32
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,

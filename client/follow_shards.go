@@ -22,6 +22,7 @@ func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCycl
 		defer handleMutex.Unlock()
 		return handle(batch)
 	}
+	getStartAgeMS := measureStartAge(0)
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error {
 		var followedCount uint32
@@ -31,7 +32,7 @@ func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCycl
 				return err
 			}
 			for isInitial := followedCount == 0; followedCount < network.GetShardCount(); followedCount++ {
-				request := &pb.StreamCyclesRequest{Shard: followedCount + 1, FromTip: isInitial}
+				request := &pb.StreamCyclesRequest{Shard: followedCount + 1, FromTip: isInitial, StartAgeMs: getStartAgeMS()}
 				streams.Go(func() error { return c.FollowCycles(ctx, request, handleBatch) })
 			}
 			select {

@@ -3,6 +3,7 @@ package flatevent
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	typePaid    = "obligation.paid"
-	typeSettled = "obligation.settled"
+	typePaid      = "obligation.paid"
+	typeSettled   = "obligation.settled"
+	typeCancelled = "obligation.cancelled"
 )
 
 // Source describes the events of one participant in one log entry.
@@ -23,15 +25,23 @@ type Source struct {
 	Currency      string
 	DecimalPlaces int
 	Cursor        uint64
+	// HasQualifiedIDs ends each ID with a digest of Participant. It is false for an entry that precedes
+	// machine.VersionQualifiedEventIDs, whose IDs readers may have stored.
+	HasQualifiedIDs bool
 }
 
 // ConvertEvent returns the records of the participant's event with eventIndex in the entry. Those for which
 // NeedsObligation is true lack the obligation's attributes.
 func (s *Source) ConvertEvent(eventIndex int, event *pb.LedgerEvent) []*pb.FlatEvent {
-	records := s.listRecords(event)
+	records, suffix := s.listRecords(event), ""
+	if s.HasQualifiedIDs {
+		// A name may have characters that a webhook's ID must not have.
+		digest := sha256.Sum256([]byte(s.Participant))
+		suffix = fmt.Sprintf("-%x", digest[:8])
+	}
 	for index, record := range records {
 		// Readers store the IDs, so a new type of record must follow the existing ones of its event.
-		record.Id = fmt.Sprintf("%d-%d-%d-%d", s.Ledger, s.Cursor, eventIndex, index)
+		record.Id = fmt.Sprintf("%d-%d-%d-%d%s", s.Ledger, s.Cursor, eventIndex, index, suffix)
 		record.Ledger, record.Cursor, record.TimeMs, record.Participant = s.Ledger, s.Cursor, event.TimeMs, s.Participant
 		record.Currency, record.DecimalAmount = s.Currency, money.Format(record.Amount, s.DecimalPlaces)
 		if event.Actor.GetRole() == pb.ActorRole_ACTOR_ROLE_OPERATOR {
@@ -41,9 +51,9 @@ func (s *Source) ConvertEvent(eventIndex int, event *pb.LedgerEvent) []*pb.FlatE
 	return records
 }
 
-// NeedsObligation reports whether the event of record lacks what SetAttributes adds.
-func NeedsObligation(record *pb.FlatEvent) bool {
-	return record.Type == typePaid || record.Type == typeSettled
+// NeedsObligation reports whether record, which is one of event, lacks what SetAttributes adds.
+func NeedsObligation(event *pb.LedgerEvent, record *pb.FlatEvent) bool {
+	return record.Type == typePaid || record.Type == typeSettled || record.Type == typeCancelled && event.GetLeg() != nil
 }
 
 // SetAttributes copies the fields of obligation that no write changes.
@@ -126,9 +136,26 @@ func (s *Source) convertTransfer(transfer *pb.TransferEvent) *pb.FlatEvent {
 	return record
 }
 
-// convertLeg omits the steps before a claim, and a leg that ends without one: together they change nothing.
+// convertUnpaidLeg returns the new total of each debt that was cancelled while a leg that has ended without a claim held
+// a part of it. Any other debt has got that part back as a remainder.
+func (s *Source) convertUnpaidLeg(event *pb.LegEvent) (records []*pb.FlatEvent) {
+	leg := event.Leg
+	for index, progress := range event.Obligations {
+		if allocation := leg.Allocations[index]; allocation.Purpose == nil && progress.Amount == progress.Pending+progress.Settled {
+			records = append(records, &pb.FlatEvent{
+				Type: typeCancelled, Counterparty: s.selectCounterparty(leg.Payer, leg.Payee), Amount: progress.Amount,
+				Debtor: leg.Payer, ObligationId: allocation.ObligationId,
+			})
+		}
+	}
+	return records
+}
+
+// convertLeg omits the steps before a leg's end, which change no balance or total for good.
 func (s *Source) convertLeg(event *pb.LegEvent) (records []*pb.FlatEvent) {
-	if event.Status.GetState() != pb.LegClaimed {
+	if state := event.Status.GetState(); state == pb.LegRefunded || state == pb.LegReleased {
+		return s.convertUnpaidLeg(event)
+	} else if state != pb.LegClaimed {
 		return nil
 	}
 	// Before the first close, the date is 0.

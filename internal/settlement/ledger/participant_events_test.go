@@ -64,3 +64,19 @@ func TestEventsFromGenesisOmitNoExpiredEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerRemembersItsFirstEntryWithQualifiedEventIDs(t *testing.T) {
+	f := newFixture(t)
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{CheckedParticipants: []string{"alice"}}}}
+	f.version = machine.VersionQualifiedEventIDs - 1
+	f.depositFunds("alice", 1)
+	before := f.executeQuery(query)
+	f.version = machine.VersionQualifiedEventIDs
+	f.applyEntry()
+	f.restartLedger()
+	f.applyEntry()
+	if after := f.executeQuery(query); before.FirstQualifiedIdCursor != 0 || after.FirstQualifiedIdCursor != before.Cursor+1 {
+		t.Errorf("first_qualified_id_cursor=%d before the upgrade and %d after it, expected 0 and %d",
+			before.FirstQualifiedIdCursor, after.FirstQualifiedIdCursor, before.Cursor+1)
+	}
+}

@@ -20,6 +20,14 @@ const (
 // IsPartialCursor reports whether further parts of its batch follow the message with cursor.
 func IsPartialCursor(cursor uint64) bool { return cursor&partialCursorFlag != 0 }
 
+// GetBatchCursor returns the cursor of the whole batch of the message with cursor.
+func GetBatchCursor(cursor uint64) uint64 {
+	if IsPartialCursor(cursor) {
+		return DecodeCursor(cursor).AfterCursor + 1
+	}
+	return cursor
+}
+
 // StreamPosition is a decoded cursor: every batch up to AfterCursor has been
 // sent, and the first ItemCount items of the batch at AfterCursor + 1, or its
 // first partCount parts, which have at least as many items.
@@ -95,10 +103,7 @@ func SplitBatch[Item Sizer](position StreamPosition, batchCursor uint64, items [
 // about maxBytes. It leaves whole a message of a batch whose cursors count parts.
 func SplitPart[Item Sizer](position StreamPosition, cursor uint64, items []Item, maxBytes int) iter.Seq2[[]Item, uint64] {
 	return func(yield func([]Item, uint64) bool) {
-		batchCursor, end := cursor, DecodeCursor(cursor)
-		if IsPartialCursor(cursor) {
-			batchCursor = end.AfterCursor + 1
-		}
+		batchCursor, end := GetBatchCursor(cursor), DecodeCursor(cursor)
 		rest, sentCount := items, position.GetSentCount(batchCursor)
 		isDivisible := maxBytes < MaxStreamItemBytes && end.partCount == 0 &&
 			(sentCount == 0 || position.partCount == 0) && sentCount+len(items) <= maxItemCount

@@ -38,6 +38,8 @@ type eventSink interface {
 type eventStream struct {
 	participant     string
 	reportsPresence bool
+	// start applies to the followers that start at the tip.
+	start startTime
 	// isAgent is true once a leg has awaited the participant's lock. Its batches then wait for no others.
 	isAgent   atomic.Bool
 	followers []ledgerFollower

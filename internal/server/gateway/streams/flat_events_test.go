@@ -1,15 +1,19 @@
 package streams_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -121,4 +125,150 @@ func TestFlatEventsOfAnAddedLedgerComeFromAGatewayThatHasNotRestarted(t *testing
 			t.Fatalf("FollowFlatEvents: %v", err)
 		}
 	})
+}
+
+// readFirstFlatBatch returns the first batch with events that a new follower of ledger 1 gets after cursor.
+func readFirstFlatBatch(t *testing.T, api *client.Client, cursor uint64) (first *pb.FlatEventBatch, _ error) {
+	request := &pb.StreamParticipantEventsRequest{Ledgers: []uint32{1}, AfterCursors: map[uint32]uint64{1: cursor}}
+	err := api.FollowFlatEvents(apitest.NewTestContext(t), request, func(batch *pb.FlatEventBatch) error {
+		if first = batch; len(batch.Events) > 0 {
+			return errLastEvent
+		}
+		return nil
+	})
+	if errors.Is(err, errLastEvent) {
+		return first, nil
+	}
+	return nil, err
+}
+
+func TestEachPartOfALargeEntryHasACursorToResumeFrom(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	f.AddMembers(t, "alice", "bob")
+	writes := make([]*pb.Write, 2000)
+	for index := range writes {
+		writes[index] = apitest.NewPost(1, "alice", fmt.Sprint("invoice-", index), "bob", 1)
+		writes[index].GetPost().Reference = strings.Repeat("r", 400)
+	}
+	f.ApplyWrites(t, append(writes, apitest.NewDeposit(1, "alice", "last", 1))...)
+	alice := f.NewParticipantClient("alice")
+	events := readFlatEvents(t, alice, false, nil)
+	for cursor := uint64(0); len(events) > 0; {
+		batch, err := readFirstFlatBatch(t, alice, cursor)
+		require.NoError(t, err)
+		if len(batch.Events) > len(writes)/4 || batch.Cursor == cursor {
+			t.Fatalf("after cursor=%d, the batch has event_count=%d and cursor=%d, expected a part", cursor, len(batch.Events), batch.Cursor)
+		}
+		for index, event := range batch.Events {
+			if event.String() != events[index].String() {
+				t.Fatalf("after cursor=%d, event[%d]={%v}, expected {%v}", cursor, index, event, events[index])
+			}
+		}
+		cursor, events = batch.Cursor, events[len(batch.Events):]
+	}
+}
+
+func TestFlatEventsOfTwoMembersHaveDifferentIDs(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "first", 1), apitest.NewDeposit(1, "bob", "second", 1))
+	alice, aliceError := readFirstFlatBatch(t, f.NewParticipantClient("alice"), 0)
+	bob, bobError := readFirstFlatBatch(t, f.NewParticipantClient("bob"), 0)
+	require.NoError(t, errors.Join(aliceError, bobError))
+	if alice.Events[0].Id == bob.Events[0].Id {
+		t.Errorf("both deposits have id=%q", bob.Events[0].Id)
+	}
+}
+
+func TestFlatEventsHaveTheTotalOfADebtThatIsCancelledDuringARefusedCycle(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=2", "finder_count=0")
+	submission := f.PrepareCycle(t, "refused", 50, 1, 2)
+	payer := submission.Legs[0].Payer
+	f.WithdrawMandate(t, payer)
+	var cycle sync.WaitGroup
+	cycle.Go(func() { _, _ = f.Operator.SubmitCycle(apitest.NewTestContext(t), submission) })
+	f.WaitForLeg(t, payer, pb.LegReserved)
+	f.ApplyWrites(t, apitest.NewCancellation(1, payer, "refused", "cancel"))
+	cycle.Wait()
+	clustertest.WaitUntil(t, func() error {
+		debt, err := f.Operator.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: payer, Id: "refused"})
+		if debt.GetState() != pb.ObligationState_OBLIGATION_STATE_CANCELLED {
+			return errors.Join(err, fmt.Errorf("obligation={%v}, expected it to be cancelled", debt))
+		}
+		return nil
+	})
+	f.ApplyWrites(t, apitest.NewDeposit(1, payer, "last", 1))
+	events := readFlatEvents(t, f.NewParticipantClient(payer), false, nil)
+	events = slices.DeleteFunc(events, func(event *pb.FlatEvent) bool { return event.ObligationId == "" })
+	if last := events[len(events)-1]; last.Type != "obligation.cancelled" || last.Amount != 0 {
+		t.Errorf("the debt has events=%v, expected the last to cancel it with amount=0", events)
+	}
+}
+
+func TestExpiredPaymentInTheWindowGetsCursorExpired(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, append([]string{"replica_count=1"}, apitest.ShortHistory...)...)
+	f.AddMembers(t, "alice", "bob", "carol")
+	// This follower keeps the gateway's window.
+	cursors := make(chan uint64, 1000)
+	go func() {
+		request := &pb.StreamParticipantEventsRequest{Ledgers: []uint32{1}, FromTip: true}
+		_ = f.NewParticipantClient("carol").FollowFlatEvents(t.Context(), request, func(batch *pb.FlatEventBatch) error {
+			cursors <- batch.Cursor
+			return nil
+		})
+	}()
+	<-cursors
+	post := apitest.NewPost(1, "alice", "invoice", "bob", 700)
+	post.GetPost().Reference = "timber"
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "wire", 700), post)
+	alice := f.NewParticipantClient("alice")
+	paid, err := alice.PayObligation(t.Context(), &pb.PayObligationRequest{Ledger: 1, Id: "invoice", Amount: 700, RequestId: "pay"})
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, func() error {
+		f.ApplyWrites(t, apitest.NewDeposit(1, "carol", rand.Text(), 1))
+		if _, err := alice.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Id: "invoice"}); err == nil {
+			return errors.New("the debt has not expired")
+		}
+		return nil
+	})
+	_, err = readFirstFlatBatch(t, alice, paid.Cursor-1)
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED)
+}
+
+func TestFollowersFromTheTipStartAtTheirStartTime(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=2", "finder_count=0")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "past", 1))
+	f.SubmitAndExpect(t, f.PrepareCycle(t, "past", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	// The shard logs an outcome after the gateway has answered with it.
+	time.Sleep(2 * time.Second)
+	startedAt := time.Now()
+	time.Sleep(time.Second)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "later", 1))
+	f.SubmitAndExpect(t, f.PrepareCycle(t, "later", 5, 2, 1), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	time.Sleep(time.Second)
+
+	var firstIDs []string
+	events := &pb.StreamParticipantEventsRequest{FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds()}
+	_ = f.NewParticipantClient("alice").FollowFlatEvents(apitest.NewTestContext(t), events, func(batch *pb.FlatEventBatch) error {
+		if len(batch.Events) == 0 {
+			return nil
+		}
+		firstIDs = append(firstIDs, batch.Events[0].RequestId)
+		return errLastEvent
+	})
+	cycles := &pb.StreamCyclesRequest{Shard: 1, FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds()}
+	_ = f.Operator.FollowCycles(apitest.NewTestContext(t), cycles, func(batch *pb.StreamCyclesResponse) error {
+		if len(batch.Cycles) == 0 {
+			return nil
+		}
+		firstIDs = append(firstIDs, batch.Cycles[0].SubmissionId)
+		return errLastEvent
+	})
+	if !slices.Equal(firstIDs, []string{"later", "later"}) {
+		t.Errorf("the first event and the first cycle have ids=%q, expected those after the start", firstIDs)
+	}
 }

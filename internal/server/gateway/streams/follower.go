@@ -175,7 +175,7 @@ func (f *ledgerFollower) joinSubscription(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !isAtTip && f.cursor != 0 {
+	if isAtTip = isAtTip && f.cursor == tipCursor; !isAtTip && f.cursor != 0 {
 		if f.feed.addFollowers(0) >= minBackfillFollowers {
 			subscription.backfillWindow(ctx, f.cursor)
 		}
@@ -195,7 +195,7 @@ func (f *ledgerFollower) joinSubscription(ctx context.Context) error {
 	return errSubscriptionEnded
 }
 
-// readTip returns the ledger's present cursor, and moves a follower that starts at the tip there.
+// readTip returns the ledger's present cursor, and moves a follower that starts at the tip to its start.
 func (f *ledgerFollower) readTip(ctx context.Context) (cursor uint64, _ error) {
 	tip, err := f.feed.tips.readTip(ctx, f.stream.participant)
 	if err != nil {
@@ -209,7 +209,15 @@ func (f *ledgerFollower) readTip(ctx context.Context) (cursor uint64, _ error) {
 	}
 	f.hasStarted = true
 	if f.startsAtTip {
-		if err := f.deliverBatch(ctx, &tip.progress); err != nil {
+		start := tip.progress
+		cursor, err := f.stream.start.findCursor(ctx, &f.feed.ledger.Group, start.cursor)
+		if err != nil {
+			return 0, err
+		}
+		if cursor != start.cursor {
+			start = eventBatch{cursor: cursor, timeMS: start.timeMS - time.Since(f.stream.start.time).Milliseconds()}
+		}
+		if err := f.deliverBatch(ctx, &start); err != nil {
 			return 0, err
 		}
 		f.startsAtTip = false

@@ -46,6 +46,7 @@ func (s *Service) openEventStream(
 		}
 	}
 	events := newEventStream(request.Participant, len(ledgers), sink)
+	events.start = s.getStartTime(request.StartAgeMs)
 	for index, ledger := range ledgers {
 		cursor, hasCursor := request.AfterCursors[ledger.Number]
 		isAddedLater := request.LastFromTipLedger != 0 && ledger.Number > request.LastFromTipLedger

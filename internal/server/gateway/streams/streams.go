@@ -31,6 +31,15 @@ func (s *Service) StreamCycles(
 		return err
 	}
 	shard, renderer := s.groups.Shards[request.Shard-1], &cycleRenderer{}
+	if start := s.getStartTime(request.StartAgeMs); request.FromTip && !start.time.IsZero() {
+		tip, err := readNextRecord(ctx, &shard.Group, replica.CursorTip)
+		if err == nil {
+			request.AfterCursor, err = start.findCursor(ctx, &shard.Group, tip.cursor)
+		}
+		if request.FromTip = false; err != nil {
+			return err
+		}
+	}
 	return forwardRecords(ctx, &shard.Group, request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
 			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS, ClusterId: s.cluster.ID}

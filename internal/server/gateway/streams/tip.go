@@ -3,6 +3,7 @@ package streams
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -28,6 +29,8 @@ type ledgerTip struct {
 // tipReader answers all streams that start at about the same time with one linearizable read.
 type tipReader struct {
 	ledger *groupclient.Ledger
+	// latest is the result of the last read that has succeeded.
+	latest atomic.Pointer[pb.LedgerQueryResult]
 
 	mutex sync.Mutex
 	// next has not been sent. It is nil while no caller waits for it.
@@ -73,6 +76,17 @@ func (r *tipReader) readTip(ctx context.Context, participant string) (ledgerTip,
 	}, nil
 }
 
+// hasQualifiedIDs reports whether the IDs of the flat events of the committed entry at cursor name their participant.
+func (r *tipReader) hasQualifiedIDs(ctx context.Context, cursor uint64) (bool, error) {
+	if latest := r.latest.Load(); latest.GetFirstQualifiedIdCursor() == 0 && latest.GetCursor() < cursor {
+		if _, err := r.readTip(ctx, swap.Issuer); err != nil {
+			return false, err
+		}
+	}
+	firstCursor := r.latest.Load().FirstQualifiedIdCursor
+	return firstCursor != 0 && firstCursor <= cursor, nil
+}
+
 func (r *tipReader) runReads() {
 	for {
 		r.mutex.Lock()
@@ -85,6 +99,9 @@ func (r *tipReader) runReads() {
 		nextReadAt := time.Now().Add(minTipReadInterval)
 		query := &pb.AccountsQuery{Participant: swap.Issuer, CheckedParticipants: read.participants}
 		read.result, read.err = r.ledger.ExecuteQuery(context.Background(), groupclient.NewAccountsQuery(query))
+		if read.err == nil {
+			r.latest.Store(read.result)
+		}
 		close(read.done)
 		time.Sleep(time.Until(nextReadAt))
 	}

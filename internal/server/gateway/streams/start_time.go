@@ -1,0 +1,110 @@
+package streams
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxTipDelay is how long after a client's start a group's tip still counts as its position at that start.
+	maxTipDelay = 250 * time.Millisecond
+	// firstSearchStep is the distance from the tip, in cursors, at which the search for a start begins.
+	firstSearchStep = 256
+)
+
+var errRecordRead = errors.New("the first record has been read")
+
+// startTime is the time at which a client began to follow from the tip. The zero value accepts any later tip.
+type startTime struct {
+	time      time.Time
+	retention time.Duration
+}
+
+// getStartTime takes the start_age_ms of a request that has just arrived.
+func (s *Service) getStartTime(ageMS int64) startTime {
+	if ageMS <= 0 {
+		return startTime{}
+	}
+	return startTime{time.UnixMilli(max(time.Now().UnixMilli()-ageMS, 0)), s.getFileSettings().HistoryRetention}
+}
+
+// findCursor returns the cursor after which group has its records from the start on, given its present tipCursor.
+func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tipCursor uint64) (uint64, *pb.Error) {
+	switch age := time.Since(s.time); {
+	case s.time.IsZero() || age <= maxTipDelay:
+		return tipCursor, nil
+	case age > s.retention:
+		return 0, pb.NewError(apierror.CursorExpired, "%s: the stream's start has age=%s, expected at most history_retention=%s",
+			group.Name, age.Round(time.Second), s.retention)
+	}
+	startMS, err := s.convertToGroupTime(ctx, group, tipCursor)
+	if err != nil {
+		return 0, err
+	}
+	found := tipCursor
+	// The last record before the start is in the range from low to high.
+	for low, high, step := uint64(0), tipCursor, uint64(firstSearchStep); low < high; step = min(2*step, high) {
+		middle := max(low+(high-low)/2, high-min(step, high))
+		next, err := readNextRecord(ctx, group, middle)
+		switch {
+		case err.GetCode() == apierror.CursorExpired:
+			low = middle + 1
+		case err != nil:
+			return 0, err
+		case next.isHeartbeat:
+			high = middle
+		case next.timeMS >= startMS:
+			high, found = middle, min(found, next.cursor-1)
+		default:
+			low = next.cursor
+		}
+	}
+	// A restore or an accepted loss may have undone the cursor before a record.
+	next, err := readNextRecord(ctx, group, found)
+	return next.afterCursor, err
+}
+
+// convertToGroupTime returns the start by the clock of group, or slightly earlier. It awaits an entry after tipCursor,
+// whose own time may precede an outage.
+func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Group, tipCursor uint64) (startMS int64, _ *pb.Error) {
+	err := group.Client.Subscribe(ctx, machine.StreamEvents, tipCursor, func(cursor uint64, timeMS int64, _ []byte) error {
+		if cursor == tipCursor {
+			return nil
+		}
+		startMS = timeMS - time.Since(s.time).Milliseconds()
+		return errRecordRead
+	})
+	if errors.Is(err, errRecordRead) {
+		return startMS, nil
+	}
+	return 0, group.ConvertError(err)
+}
+
+// nextRecord is the first message of a subscription after afterCursor.
+type nextRecord struct {
+	afterCursor, cursor uint64
+	timeMS              int64
+	isHeartbeat         bool
+}
+
+// readNextRecord replaces an afterCursor that has been undone by the last one that was kept.
+func readNextRecord(ctx context.Context, group *groupclient.Group, afterCursor uint64) (next nextRecord, _ *pb.Error) {
+	err := group.Client.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, timeMS int64, record []byte) error {
+		next = nextRecord{afterCursor: afterCursor, cursor: cursor, timeMS: timeMS, isHeartbeat: len(record) == 0}
+		return errRecordRead
+	})
+	if errors.Is(err, errRecordRead) {
+		return next, nil
+	}
+	apiError := group.ConvertError(err)
+	if apiError.BackupCursor != 0 && apiError.BackupCursor < afterCursor {
+		return readNextRecord(ctx, group, apiError.BackupCursor)
+	}
+	return next, apiError
+}
