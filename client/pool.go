@@ -29,6 +29,8 @@ const (
 	maxRedialDelay = time.Second
 	// After errHandshakeFailed it is at least the duration of that dial, and at most this for each endpoint of the pool.
 	maxOverloadDelay = 4 * time.Second
+	// minRetirementAge bounds the handshakes of a client whose only address keeps answering UNAVAILABLE.
+	minRetirementAge = 5 * time.Second
 )
 
 // gatewayPool selects a gateway, and holds the connections that calls share.
@@ -152,6 +154,20 @@ func newGatewayPool(addresses []string, dialer gatewayDialer) (*gatewayPool, err
 // leaveGateway selects the endpoint after the one at index. Concurrent failures on one endpoint advance the index once.
 func (p *gatewayPool) leaveGateway(index int64) {
 	p.currentIndex.CompareAndSwap(index, (index+1)%int64(p.countEndpoints()))
+}
+
+// retireConnections makes later calls dial again if there is only one endpoint, which may be a load balancer. A retired
+// connection keeps its calls, and ends at its idle timeout.
+func (p *gatewayPool) retireConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.endpoints) > 1 {
+		return
+	}
+	for _, set := range []*connectionSet{p.shared, p.sharedBulk} {
+		slot := set.getSlot(p.endpoints[0])
+		slot.connections = slices.DeleteFunc(slot.connections, func(c *connection) bool { return c.getAge() > minRetirementAge })
+	}
 }
 
 func (p *gatewayPool) countEndpoints() int {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -13,13 +14,16 @@ import (
 // themselves. onRenewal, which may be nil, receives each new token; a program
 // saves it there, because the token that it started with expires. The call
 // returns nil once the token cannot be renewed further, and otherwise when ctx
-// ends or the token is refused.
+// ends or a gateway refuses the token.
 func (c *Client) KeepTokenRenewed(ctx context.Context, onRenewal func(token string)) error {
 	var delays backoff
 	for {
 		renewed, err := c.RenewToken(ctx, &pb.RenewTokenRequest{})
 		if err != nil {
-			if apiError := classifyError(err); ctx.Err() == nil && !apiError.Retryable {
+			// A proxy's error or an untrusted certificate says nothing about the token.
+			apiError := GetError(err)
+			isRefused := !apiError.Retryable && !isUncertain(apiError) && !strings.HasPrefix(apiError.Message, untrustedGatewayMessage)
+			if isRefused && ctx.Err() == nil {
 				return apiError
 			}
 			if err := delays.waitForRetry(ctx); err != nil {

@@ -18,6 +18,8 @@ import (
 const (
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+
+	untrustedGatewayMessage = "verify the gateway against CAFile"
 )
 
 // backoff yields exponentially growing delays with jitter.
@@ -38,7 +40,7 @@ func (b *backoff) waitForRetry(ctx context.Context) error {
 // retry can cure, is not retryable.
 func classifyError(err error) *pb.Error {
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "verify the gateway against CAFile: %v", err)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "%s: %v", untrustedGatewayMessage, err)
 	}
 	return GetError(err)
 }

@@ -18,6 +18,9 @@ import (
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
+// progressTimeout is over two intervals of a stream's reports of progress.
+const progressTimeout = 12 * time.Second
+
 // failoverTransport sends each request to the current gateway, and selects the
 // next one when a request gets no response or loses it, or the gateway cannot reach the cluster.
 type failoverTransport struct {
@@ -44,7 +47,7 @@ func newFailoverTransport(config Config) (*failoverTransport, error) {
 		})
 	}
 	dialer := gatewayDialer{trust: trust}
-	t.silenceTimeout, dialer.maxFrameBytes = 12*time.Second, 16<<10
+	t.silenceTimeout, dialer.maxFrameBytes = progressTimeout, 16<<10
 	host, _, _ := net.SplitHostPort(t.addresses[0]) // newGatewayPool reports an error.
 	if t.mayHaveAlternative = len(t.addresses) > 1 || net.ParseIP(host) == nil; !t.mayHaveAlternative {
 		t.silenceTimeout, dialer.maxFrameBytes = time.Hour, 1<<20
@@ -57,6 +60,9 @@ func newFailoverTransport(config Config) (*failoverTransport, error) {
 func (t *failoverTransport) leaveIfUnavailable(index int64, err *pb.Error) {
 	if err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 		t.leaveGateway(index)
+		if t.mayHaveAlternative || err == errLedgerSilent {
+			t.retireConnections()
+		}
 	}
 }
 
