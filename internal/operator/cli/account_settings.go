@@ -3,11 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -96,14 +98,34 @@ func newAccountSettingsCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := applySettings(s, requests, ledger == 0); err != nil {
+		list := s.api.IterateAccounts(s.ctx, &pb.ListAccountsRequest{Ledger: ledger, Participant: s.getArgument(0)})
+		if len(requests) == 0 {
+			return buildSettingsTable().printList(s, list, 0)
+		}
+		applied, err := applySettings(s, requests, ledger == 0)
+		if err != nil {
 			return requestID.explainError(err)
 		}
-		// The accounts are read again, because a repeated request returns the settings of its first execution.
-		list := &pb.ListAccountsRequest{Ledger: ledger, Participant: s.getArgument(0)}
-		return buildSettingsTable().printList(s, s.api.IterateAccounts(s.ctx, list), 0)
+		kind := requestID.classifyDuplicate(len(applied.DuplicateLedgers) > 0, applied.Resent)
+		return reportAppliedWrite(requestID.getCondition(), func() error { return printSettings(s, list, applied, kind) })
 	})
 	return command
+}
+
+// printSettings prints the accounts of list, because a repeated request returns the settings of its first execution. For
+// a token that cannot read, it prints those of a first execution.
+func printSettings(s *session, list iter.Seq2[*pb.Account, error], applied *pb.ConfigureParticipantResponse, kind duplicateKind) error {
+	var accounts []*pb.Account
+	for account, err := range list {
+		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && kind == notDuplicate {
+			accounts = applied.Accounts
+			break
+		} else if err != nil {
+			return err
+		}
+		accounts = append(accounts, account)
+	}
+	return printAccounts(s, buildSettingsTable(), accounts, applied.DuplicateLedgers, kind)
 }
 
 // buildSettingsRequests returns one request for each selected ledger, or none if no setting has a flag.
@@ -136,22 +158,26 @@ func buildSettingsRequests(s *session, onlyLedger uint32, requestID string) (req
 	return requests, err
 }
 
-// applySettings sends requests as one batch, and returns the first rejection.
-func applySettings(s *session, requests []*pb.UpdateAccountSettingsRequest, skipsRetired bool) error {
-	if len(requests) == 0 {
-		return nil
-	}
-	batch := &pb.WriteBatchRequest{}
+// applySettings sends requests as one batch, and returns their results or the first rejection.
+func applySettings(s *session, requests []*pb.UpdateAccountSettingsRequest, skipsRetired bool) (*pb.ConfigureParticipantResponse, error) {
+	batch, applied := &pb.WriteBatchRequest{}, &pb.ConfigureParticipantResponse{}
 	for _, request := range requests {
 		batch.Writes = append(batch.Writes, &pb.Write{Kind: &pb.Write_Settings{Settings: request}})
 	}
 	response, err := s.api.WriteBatch(s.ctx, batch)
 	for index, result := range response.GetResults() {
 		if result.Error != nil && (!skipsRetired || result.Error.Code != pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER) {
-			return fmt.Errorf("ledger %d: %w", requests[index].Ledger, result.Error)
+			return nil, fmt.Errorf("ledger %d: %w", requests[index].Ledger, result.Error)
+		}
+		if result.Account != nil {
+			applied.Accounts = append(applied.Accounts, result.Account)
+		}
+		if result.Duplicate && result.Error == nil {
+			applied.DuplicateLedgers = append(applied.DuplicateLedgers, requests[index].Ledger)
+			applied.Resent = applied.Resent || result.Resent
 		}
 	}
-	return err
+	return applied, err
 }
 
 // listCurrencyLedgers returns the ledgers of currency, or all if that is empty.

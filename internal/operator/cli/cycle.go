@@ -225,6 +225,9 @@ func newCycleWatchCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func printNewOutcomes(s *session) error {
+	if err := s.startRenewals(s.newLogger()); err != nil {
+		return err
+	}
 	printMessage := cycleTable.newStreamPrinter(s)
 	return s.ignoreInterrupt(s.api.FollowAllCycles(s.ctx, func(batch *pb.StreamCyclesResponse) error {
 		for _, cycle := range batch.Cycles {

@@ -109,27 +109,34 @@ func printChangeResult(s *session, result *pb.WriteResult, kind duplicateKind) e
 
 // printConfiguredAccounts prints the accounts of a participant's control, which is a duplicate on some ledgers or none.
 func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantResponse, kind duplicateKind) (err error) {
-	if kind == notDuplicate {
-		response.DuplicateLedgers = nil
-	}
-	encoded := make([]json.RawMessage, len(response.Accounts))
 	for index, account := range response.Accounts {
-		accountKind := notDuplicate
-		if slices.Contains(response.DuplicateLedgers, account.Ledger) {
-			response.Accounts[index], err = readPresentAccount(s, account)
-			if err != nil {
+		if kind != notDuplicate && slices.Contains(response.DuplicateLedgers, account.Ledger) {
+			if response.Accounts[index], err = readPresentAccount(s, account); err != nil {
 				return err
 			}
+		}
+	}
+	return printAccounts(s, accountTable, response.Accounts, response.DuplicateLedgers, kind)
+}
+
+// printAccounts marks the accounts of duplicateLedgers, unless kind is notDuplicate.
+func printAccounts(s *session, table messageTable[*pb.Account], accounts []*pb.Account, duplicateLedgers []uint32, kind duplicateKind) (err error) {
+	if kind == notDuplicate {
+		duplicateLedgers = nil
+	}
+	encoded := make([]json.RawMessage, len(accounts))
+	for index, account := range accounts {
+		accountKind := notDuplicate
+		if slices.Contains(duplicateLedgers, account.Ledger) {
 			accountKind = kind
 		}
-		encoded[index], err = encodeDuplicate(response.Accounts[index], accountKind)
-		if err != nil {
+		if encoded[index], err = encodeDuplicate(account, accountKind); err != nil {
 			return err
 		}
 	}
 	return printResult(s.command, encoded, func(writer io.Writer) {
-		writeDuplicateLedgers(writer, response.DuplicateLedgers, kind)
-		accountTable.writeRows(s, writer, response.Accounts...)
+		writeDuplicateLedgers(writer, duplicateLedgers, kind)
+		table.writeRows(s, writer, accounts...)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -59,16 +58,15 @@ The token is renewed like that of "participant agent".`,
 		if err != nil {
 			return err
 		}
-		api, err := connection.newRenewableClient(s.api)
-		if err != nil {
+		logger := s.newLogger()
+		if err := s.startRenewals(logger); err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		go keepRenewalsSaved(s.ctx, api, connection.getConfiguredToken(), logger)
-		err = relay.Run(s.ctx, api, position, sink, logger)
+		err = relay.Run(s.ctx, s.api, position, sink, logger)
 		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
 			return fmt.Errorf("%w; the days' statements have the missed payments. To go on, set that ledger's cursor in the "+
-				"cursor file to a backup_cursor that this error names, or remove the file and pass --from-now", err)
+				"cursor file to a backup_cursor that this error names and delete its entry of started_cursors, "+
+				"or remove the file and pass --from-now", err)
 		}
 		return s.ignoreInterrupt(err)
 	})
@@ -79,7 +77,7 @@ func (f *relayFlags) openSink(command *cobra.Command) (relay.Sink, error) {
 	secret := os.Getenv("CERVANE_WEBHOOK_SECRET")
 	switch {
 	case !command.Flags().Changed("webhook") && !command.Flags().Changed("kafka"):
-		return relay.LineSink{Output: command.OutOrStdout()}, nil
+		return relay.LineSink{Output: command.OutOrStdout(), ConfirmsLines: f.cursorPath != ""}, nil
 	case f.cursorPath == "":
 		return nil, errors.New("--cursor-file is missing; a webhook and Kafka need it")
 	case command.Flags().Changed("kafka"):

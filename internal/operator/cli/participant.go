@@ -165,18 +165,16 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 		if err := requireParticipant(s, s.arguments[0]); err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		logger := s.newLogger()
 		if isJSONRequested(command) {
 			logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 		}
-		api, err := connection.newRenewableClient(s.api)
-		if err != nil {
+		if err := s.startRenewals(logger); err != nil {
 			return err
 		}
 		logger.Info("agent started", "participant", s.arguments[0])
-		agent := client.NewAgent(api,
+		agent := client.NewAgent(s.api,
 			client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
-		go keepRenewalsSaved(s.ctx, api, connection.getConfiguredToken(), logger)
 		return s.ignoreInterrupt(agent.Run(s.ctx))
 	})
 	return command

@@ -18,11 +18,12 @@ import (
 // session is one run of a command against the public API. It knows each
 // ledger's currency, so that amounts can be read and printed as decimals.
 type session struct {
-	ctx       context.Context
-	command   *cobra.Command
-	arguments []string
-	api       *client.Client
-	network   *pb.Network
+	ctx        context.Context
+	command    *cobra.Command
+	arguments  []string
+	connection *connectionFlags
+	api        *client.Client
+	network    *pb.Network
 }
 
 // withSession turns run into a cobra RunE function.
@@ -44,7 +45,7 @@ func (f *connectionFlags) withSession(run func(s *session) error) func(*cobra.Co
 			ctx, stopSignal = signal.NotifyContext(ctx, syscall.SIGHUP)
 			defer stopSignal()
 		}
-		err = run(&session{ctx: ctx, command: command, arguments: arguments, api: api, network: network})
+		err = run(&session{ctx: ctx, command: command, arguments: arguments, connection: f, api: api, network: network})
 		switch client.GetError(err).GetCode() {
 		case pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:
 			// The user typed a decimal, and the ledger quotes its own integers.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/client"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // messageTable prints API messages of one type as rows.
@@ -129,12 +130,17 @@ func printWatch[Value any, Message interface {
 	*Value
 	proto.Message
 }](s *session, table messageTable[Message], open func() (*connect.ServerStreamForClient[Value], error)) error {
+	if err := s.startRenewals(s.newLogger()); err != nil {
+		return err
+	}
 	printMessage := table.newStreamPrinter(s)
 	var last Message
 	for {
 		stream, err := open()
+		hasMessage := false
 		if err == nil {
 			for stream.Receive() {
+				hasMessage = true
 				if message := Message(stream.Msg()); last == nil || !proto.Equal(last, message) {
 					last = message
 					if err := printMessage(message); err != nil {
@@ -151,7 +157,9 @@ func printWatch[Value any, Message interface {
 		if s.ctx.Err() != nil {
 			return errors.New("the watch was interrupted before a final state")
 		}
-		if apiError := client.GetError(err); !apiError.Retryable {
+		// A watch ends with the token that opened it. The next one shows whether that has been renewed.
+		apiError := client.GetError(err)
+		if hasTokenEnded := hasMessage && apiError.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED; !apiError.Retryable && !hasTokenEnded {
 			return apiError
 		}
 		time.Sleep(watchReopenDelay)

@@ -46,6 +46,21 @@ func (f *connectionFlags) newRenewableClient(api *client.Client) (*client.Client
 	return api.WithToken(token), err
 }
 
+// startRenewals keeps the token of s.api valid for a command that may run for longer than that token.
+func (s *session) startRenewals(logger *slog.Logger) error {
+	api, err := s.connection.newRenewableClient(s.api)
+	if err == nil {
+		s.api = api
+		go keepRenewalsSaved(s.ctx, api, s.connection.getConfiguredToken(), logger)
+	}
+	return err
+}
+
+// newLogger returns a logger of text on standard error.
+func (s *session) newLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(s.command.ErrOrStderr(), nil))
+}
+
 // keepRenewalsSaved renews the token of api until ctx ends, and saves each renewal for loadRenewedToken.
 func keepRenewalsSaved(ctx context.Context, api *client.Client, configuredToken string, logger *slog.Logger) {
 	err := api.KeepTokenRenewed(ctx, func(renewedToken string) {
@@ -61,7 +76,7 @@ func keepRenewalsSaved(ctx context.Context, api *client.Client, configuredToken 
 			logger.Error("the renewed token is not saved, so a later restart needs a new token", "error", err)
 		}
 	})
-	// The agent ends by itself when its token does.
+	// The command ends by itself when its token does.
 	if err != nil && ctx.Err() == nil {
 		logger.Warn("the token cannot be renewed", "error", err)
 	}

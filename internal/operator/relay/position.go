@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,8 +19,11 @@ type Position struct {
 	ClusterID   string `json:"cluster_id"`
 	// Cursors is keyed by ledger.
 	Cursors map[uint32]uint64 `json:"cursors"`
-	// Without a cursor, a ledger up to LastFromTipLedger starts at its present state, and any other at genesis.
+	// StartedCursors has, by ledger, the last log entry after Cursors of which an event may have been delivered.
+	StartedCursors map[uint32]uint64 `json:"started_cursors,omitempty"`
+	// Without a cursor, a ledger up to LastFromTipLedger starts at StartTimeMS, and any other at genesis.
 	LastFromTipLedger uint32 `json:"last_from_tip_ledger,omitempty"`
+	StartTimeMS       int64  `json:"start_time_ms,omitempty"`
 
 	// path is empty if the position is not saved.
 	path string
@@ -27,10 +32,13 @@ type Position struct {
 // LoadPosition reads the file at path. If path is empty or the file does not exist, the position has no cursor, and has
 // lastFromTipLedger.
 func LoadPosition(path, participant string, lastFromTipLedger uint32) (*Position, error) {
-	position := &Position{Cursors: map[uint32]uint64{}, path: path}
+	position := &Position{Cursors: map[uint32]uint64{}, StartedCursors: map[uint32]uint64{}, path: path}
 	content, err := os.ReadFile(path)
 	if path == "" || errors.Is(err, fs.ErrNotExist) {
 		position.Participant, position.LastFromTipLedger = participant, lastFromTipLedger
+		if lastFromTipLedger != 0 {
+			position.StartTimeMS = time.Now().UnixMilli()
+		}
 		return position, position.saveFile()
 	}
 	if err == nil {
@@ -39,23 +47,51 @@ func LoadPosition(path, participant string, lastFromTipLedger uint32) (*Position
 	if err != nil {
 		return nil, fmt.Errorf("read the cursor file %s: %w", path, err)
 	}
-	if position.Participant != participant || position.Cursors == nil {
+	if position.Participant != participant || position.Cursors == nil || position.StartedCursors == nil {
 		return nil, fmt.Errorf("%s has participant=%q, expected the cursors of %q", path, position.Participant, participant)
 	}
 	return position, nil
 }
 
 func (p *Position) buildRequest() *pb.StreamParticipantEventsRequest {
-	return &pb.StreamParticipantEventsRequest{
-		Participant: p.Participant, ClusterId: p.ClusterID, AfterCursors: p.Cursors,
+	request := &pb.StreamParticipantEventsRequest{
+		Participant: p.Participant, ClusterId: p.ClusterID, AfterCursors: maps.Clone(p.Cursors),
 		FromTip: p.LastFromTipLedger != 0, LastFromTipLedger: p.LastFromTipLedger,
 	}
+	if p.StartTimeMS != 0 {
+		request.StartAgeMs = time.Now().UnixMilli() - p.StartTimeMS
+	}
+	return request
+}
+
+// checkBatch fails if batch follows a started log entry that the stream has not sent.
+func (p *Position) checkBatch(batch *pb.FlatEventBatch) error {
+	keptCursor, startedCursor := pb.DecodeCursor(p.Cursors[batch.Ledger]).AfterCursor, p.StartedCursors[batch.Ledger]
+	if startedCursor <= keptCursor || pb.GetBatchCursor(batch.Cursor) <= startedCursor {
+		return nil
+	}
+	err := pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED,
+		"a restore or an accepted loss has undone the events of ledger=%d after backup_cursor=%d", batch.Ledger, keptCursor)
+	err.BackupCursor = keptCursor
+	return err
+}
+
+// startBatch reports whether it has changed the position.
+func (p *Position) startBatch(batch *pb.FlatEventBatch) (isChanged bool) {
+	cursor := pb.GetBatchCursor(batch.Cursor)
+	if isChanged = len(batch.Events) > 0 && cursor > p.StartedCursors[batch.Ledger]; isChanged {
+		p.StartedCursors[batch.Ledger] = cursor
+	}
+	return isChanged
 }
 
 // advanceCursor reports whether the ledger of batch had no cursor.
 func (p *Position) advanceCursor(batch *pb.FlatEventBatch) (isFirst bool) {
 	_, hasCursor := p.Cursors[batch.Ledger]
 	p.Cursors[batch.Ledger], p.ClusterID = batch.Cursor, batch.ClusterId
+	if p.StartedCursors[batch.Ledger] <= pb.DecodeCursor(batch.Cursor).AfterCursor {
+		delete(p.StartedCursors, batch.Ledger)
+	}
 	return !hasCursor
 }
 

@@ -2,9 +2,12 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -17,6 +20,8 @@ import (
 const (
 	// saveInterval bounds the writes of the cursor file, and so what a crash delivers again.
 	saveInterval = time.Second
+	// The batches that wait share one write of the cursor file and one delivery, until they have groupEventCount events.
+	maxQueuedBatches, groupEventCount = 64, 256
 
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -46,30 +51,70 @@ func encodeEvent(event *pb.FlatEvent) ([]byte, error) {
 
 // Run follows the events after position until ctx ends or the stream fails. position advances only past delivered events.
 func Run(ctx context.Context, api *client.Client, position *Position, sink Sink, logger *slog.Logger) error {
-	var savedAt time.Time
-	err := api.FollowFlatEvents(ctx, position.buildRequest(), func(batch *pb.FlatEventBatch) error {
-		if err := deliverAll(ctx, sink, batch.Events, logger); err != nil {
-			return err
-		}
-		// Until its first cursor is saved, a restart could begin a ledger at a later tip.
-		if isFirst := position.advanceCursor(batch); !isFirst && time.Since(savedAt) < saveInterval {
-			return nil
-		}
-		savedAt = time.Now()
-		return position.saveFile()
-	})
-	if saveError := position.saveFile(); saveError != nil {
-		return saveError
-	}
-	return err
+	streamCtx, stopStream := context.WithCancel(ctx)
+	defer stopStream()
+	batches, streamResult := make(chan *pb.FlatEventBatch, maxQueuedBatches), make(chan error, 1)
+	request := position.buildRequest()
+	received := &Position{Cursors: maps.Clone(position.Cursors), StartedCursors: maps.Clone(position.StartedCursors)}
+	go func() {
+		defer close(batches)
+		streamResult <- api.FollowFlatEvents(streamCtx, request, func(batch *pb.FlatEventBatch) error {
+			if err := received.checkBatch(batch); err != nil {
+				return err
+			}
+			received.startBatch(batch)
+			received.advanceCursor(batch)
+			select {
+			case batches <- batch:
+				return nil
+			case <-streamCtx.Done():
+				return streamCtx.Err()
+			}
+		})
+	}()
+	err := deliverBatches(ctx, batches, position, sink, logger)
+	stopStream()
+	return cmp.Or(position.saveFile(), err, <-streamResult)
 }
 
-// deliverAll repeats each failed delivery, because a skipped event would be lost.
-func deliverAll(ctx context.Context, sink Sink, events []*pb.FlatEvent, logger *slog.Logger) error {
+// deliverBatches returns nil once batches is closed and empty.
+func deliverBatches(ctx context.Context, batches <-chan *pb.FlatEventBatch, position *Position, sink Sink, logger *slog.Logger) error {
+	var savedAt time.Time
+	for first := range batches {
+		group, events, isChanged := []*pb.FlatEventBatch{first}, slices.Clip(first.Events), position.startBatch(first)
+		for len(batches) > 0 && len(events) < groupEventCount {
+			batch := <-batches
+			group, events, isChanged = append(group, batch), append(events, batch.Events...), position.startBatch(batch) || isChanged
+		}
+		// After a crash, only the cursor file can tell that a loss has undone a delivered event.
+		if isChanged {
+			if err := position.saveFile(); err != nil {
+				return err
+			}
+		}
+		deliveredCount, err := deliverAll(ctx, sink, events, logger)
+		isSaveDue := time.Since(savedAt) >= saveInterval
+		for _, batch := range group {
+			if deliveredCount -= len(batch.Events); deliveredCount >= 0 {
+				isSaveDue = position.advanceCursor(batch) || isSaveDue
+			}
+		}
+		if err == nil && isSaveDue {
+			savedAt, err = time.Now(), position.saveFile()
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deliverAll repeats each failed delivery, because a skipped event would be lost. It counts like Sink.DeliverEvents.
+func deliverAll(ctx context.Context, sink Sink, events []*pb.FlatEvent, logger *slog.Logger) (totalCount int, _ error) {
 	for delay := minRetryDelay; len(events) > 0; delay = min(2*delay, maxRetryDelay) {
 		deliveredCount, err := sink.DeliverEvents(ctx, events)
-		if err == nil || errors.Is(err, errPermanent) || ctx.Err() != nil {
-			return err
+		if totalCount += deliveredCount; err == nil || errors.Is(err, errPermanent) || ctx.Err() != nil {
+			return totalCount, err
 		}
 		if events = events[deliveredCount:]; deliveredCount > 0 {
 			delay = minRetryDelay
@@ -80,8 +125,8 @@ func deliverAll(ctx context.Context, sink Sink, events []*pb.FlatEvent, logger *
 		}
 		logger.Warn("delivery failed", "event_id", events[0].Id, "retry_delay", retryDelay, "error", err)
 		if err := wait.SleepFor(ctx, retryDelay); err != nil {
-			return err
+			return totalCount, err
 		}
 	}
-	return nil
+	return totalCount, nil
 }

@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +13,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -250,5 +255,137 @@ func TestKafkaAttemptEndsWhenTheBrokerStopsDuringARequest(t *testing.T) {
 		}
 	case <-time.After(2 * time.Minute):
 		t.Error("DeliverEvents has not returned, expected an error after its timeout")
+	}
+}
+
+// recordingSink passes each call's events to its function, and accepts them unless that fails.
+type recordingSink func(events []*pb.FlatEvent) error
+
+func (s recordingSink) DeliverEvents(_ context.Context, events []*pb.FlatEvent) (int, error) {
+	if err := s(events); err != nil {
+		return 0, err
+	}
+	return len(events), nil
+}
+
+func (recordingSink) Close() {}
+
+func TestRestartReportsAStartedEntryThatHasBeenUndone(t *testing.T) {
+	t.Parallel()
+	f, path := startCluster(t), filepath.Join(t.TempDir(), "cursors.json")
+	postDebts(t, f, "a")
+	// The copy is what a crash during the delivery leaves.
+	copies := make(chan *relay.Position, 1)
+	stop := startRelay(t, f, path, 0, recordingSink(func(events []*pb.FlatEvent) error {
+		position, err := relay.LoadPosition(path, "alice", 0)
+		if err != nil || position.StartedCursors[1] != events[len(events)-1].Cursor {
+			t.Errorf("position=%+v with error=%v, expected the start of the event {%v}", position, err, events[len(events)-1])
+		}
+		copies <- position
+		return nil
+	}))
+	position := <-copies
+	stop()
+	// The stream has no event of alice in this entry, as after its loss.
+	deposit, err := f.Operator.Deposit(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "bob", Amount: 1, RequestId: "wire"})
+	require.NoError(t, err)
+	position.StartedCursors = map[uint32]uint64{1: deposit.Cursor}
+	postDebts(t, f, "b")
+	sink := recordingSink(func([]*pb.FlatEvent) error { return nil })
+	err = relay.Run(apitest.NewTestContext(t), f.NewParticipantClient("alice"), position, sink, slog.New(slog.DiscardHandler))
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED, "has undone")
+}
+
+func TestFromNowCountsFromTheFirstStart(t *testing.T) {
+	t.Parallel()
+	f, path, received := startCluster(t), filepath.Join(t.TempDir(), "cursors.json"), &receiver{}
+	// The first run ends before its ledger has answered.
+	require.NoError(t, apitest.GetError(relay.LoadPosition(path, "alice", 1)))
+	time.Sleep(time.Second)
+	postDebts(t, f, "a")
+	startRelay(t, f, path, 1, recordingSink(func(events []*pb.FlatEvent) error {
+		for _, event := range events {
+			received.acceptEvent(t, fmt.Appendf(nil, `{"id": %q, "obligation_id": %q}`, event.Id, event.ObligationId))
+		}
+		return nil
+	}))
+	received.waitForObligations(t, "a")
+}
+
+func TestLineInAPipeIsDeliveredOnlyOnceItIsRead(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the unread bytes of a pipe")
+	}
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	go func() {
+		defer reader.Close()
+		_, _ = bufio.NewReader(iotest.OneByteReader(reader)).ReadString('\n')
+		_, _ = reader.Read(make([]byte, 1))
+	}()
+	sink := relay.LineSink{Output: writer, ConfirmsLines: true}
+	for _, expectedCount := range []int{1, 0} {
+		if count, err := sink.DeliverEvents(t.Context(), []*pb.FlatEvent{{}}); count != expectedCount || (err == nil) != (count == 1) {
+			t.Errorf("delivered_count=%d with error=%v, expected %d", count, err, expectedCount)
+		}
+	}
+}
+
+func TestWebhookErrorHasNoKey(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	sink, err := relay.NewWebhookSink(server.URL+"/path-key?query-key", secret)
+	require.NoError(t, err)
+	if _, err := sink.DeliverEvents(t.Context(), []*pb.FlatEvent{{Id: "1"}}); err == nil || strings.Contains(err.Error(), "-key") {
+		t.Errorf("error=%v, expected one without the path and the query", err)
+	}
+}
+
+// deliverToKafka makes up to 10 attempts to deliver events to a topic with configs, and returns the last error.
+func deliverToKafka(t *testing.T, configs map[string]string, prepare func(*kfake.Cluster), events []*pb.FlatEvent) error {
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1))
+	require.NoError(t, err)
+	defer brokers.Close()
+	require.NoError(t, brokers.CreateTopic("events", 1, configs))
+	prepare(brokers)
+	sink, err := relay.NewKafkaSink(relay.KafkaConfig{Brokers: brokers.ListenAddrs(), Topic: "events"})
+	require.NoError(t, err)
+	defer sink.Close()
+	for attempt := 0; attempt < 10 && len(events) > 0; attempt++ {
+		var deliveredCount int
+		deliveredCount, err = sink.DeliverEvents(t.Context(), events)
+		events = events[deliveredCount:]
+	}
+	return err
+}
+
+func TestKafkaRecoversFromARefusedProducerID(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, deliverToKafka(t, nil, func(brokers *kfake.Cluster) {
+		brokers.ControlKey(int16(kmsg.InitProducerID), func(request kmsg.Request) (kmsg.Response, error, bool) {
+			response := request.ResponseKind().(*kmsg.InitProducerIDResponse)
+			response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
+			return response, nil, true
+		})
+	}, []*pb.FlatEvent{{Id: "1"}}))
+}
+
+func TestKafkaAdaptsToTheBatchLimitOfATopic(t *testing.T) {
+	t.Parallel()
+	events := make([]*pb.FlatEvent, 5000)
+	for index := range events {
+		events[index] = &pb.FlatEvent{Id: rand.Text(), Reference: rand.Text()}
+	}
+	require.NoError(t, deliverToKafka(t, map[string]string{"max.message.bytes": "20000"}, func(*kfake.Cluster) {}, events))
+}
+
+func TestKafkaRefusesACompactedTopic(t *testing.T) {
+	t.Parallel()
+	err := deliverToKafka(t, map[string]string{"cleanup.policy": "compact"}, func(*kfake.Cluster) {}, []*pb.FlatEvent{{Id: "1"}})
+	if err == nil || !strings.Contains(err.Error(), "cleanup.policy=compact") {
+		t.Errorf("error=%v, expected a refusal of the policy", err)
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -31,7 +32,7 @@ type webhookSink struct {
 // NewWebhookSink takes a secret in base64, with or without the prefix "whsec_".
 func NewWebhookSink(address, secret string) (Sink, error) {
 	if parsed, err := url.Parse(address); err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || parsed.Host == "" {
-		return nil, fmt.Errorf("webhook=%q, expected an https or http URL", address)
+		return nil, errors.New("the webhook's address is malformed, expected an https or http URL")
 	}
 	signer, err := standardwebhooks.NewWebhook(secret)
 	if err != nil {
@@ -71,7 +72,8 @@ func (s *webhookSink) postEvent(ctx context.Context, event *pb.FlatEvent) error 
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
 	response, err := s.client.Do(request)
 	if err != nil {
-		return err
+		// The *url.Error quotes the path and the query, which can hold a key.
+		return fmt.Errorf("post to host=%s: %w", request.URL.Host, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes)
