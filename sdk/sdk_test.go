@@ -1,4 +1,5 @@
-// Package sdk_test installs the Python and TypeScript packages outside the checkout, and runs their examples.
+// Package sdk_test installs the Python and TypeScript packages outside the checkout, and runs their examples. It
+// also runs one set of fault tests against them and the Go SDK.
 package sdk_test
 
 import (
@@ -27,6 +28,8 @@ const closedDate = "2026-03-02"
 type example struct {
 	directory            string
 	command, environment []string
+	// driverCommand runs the package's program in testdata.
+	driverCommand []string
 }
 
 func runCommand(t *testing.T, directory string, arguments ...string) {
@@ -53,7 +56,8 @@ func installPython(t *testing.T) example {
 	source, user := copyPackage(t, "python")
 	runCommand(t, source, python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", "installed", ".")
 	runCommand(t, source, "mv", "installed", "example.py", user)
-	return example{user, []string{python, "example.py", closedDate}, []string{"PYTHONPATH=installed"}}
+	runCommand(t, "testdata", "cp", "driver.py", user)
+	return example{user, []string{python, "example.py", closedDate}, []string{"PYTHONPATH=installed"}, []string{python, "driver.py"}}
 }
 
 func installTypeScript(t *testing.T) example {
@@ -66,7 +70,8 @@ func installTypeScript(t *testing.T) example {
 	runCommand(t, source, "npm", "pack", "--pack-destination", user)
 	runCommand(t, user, "sh", "-c", `echo '{"type": "module"}' > package.json && npm install --offline --no-audit ./cervane-*.tgz`)
 	runCommand(t, user, "cp", filepath.Join(source, "build", "example.js"), ".")
-	return example{user, []string{"node", "example.js", closedDate}, nil}
+	runCommand(t, "testdata", "cp", "driver.js", user)
+	return example{user, []string{"node", "example.js", closedDate}, nil, []string{"node", "driver.js"}}
 }
 
 func (e example) buildCommand(t *testing.T, addresses []string, caFile, token string) *exec.Cmd {
@@ -81,6 +86,7 @@ func (e example) buildCommand(t *testing.T, addresses []string, caFile, token st
 
 func TestPackages(t *testing.T) {
 	longtest.SkipIfShort(t)
+	t.Parallel()
 	for name, install := range map[string]func(*testing.T) example{"python": installPython, "typescript": installTypeScript} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,6 +94,11 @@ func TestPackages(t *testing.T) {
 			t.Run("cluster", installed.checkReconciliation)
 			t.Run("failures", installed.checkRecoveryFromFailures)
 			t.Run("uncertainty", installed.checkUncertainty)
+			sharedRules.runAll(t, installed.startDriver)
+			packageRules.runAll(t, installed.startDriver)
+			if name == "python" {
+				t.Run("fork", func(t *testing.T) { checkFork(t, installed.startDriver) })
+			}
 		})
 	}
 }

@@ -71,10 +71,15 @@ class StatementEntry:
 
 @dataclass
 class Position:
-    """Where a stream of events resumes. Store it with the effects of the events. cursors is keyed by ledger."""
+    """Where a stream of events resumes. Store all of it with the effects of the events, as JSON or otherwise."""
 
     cursors: dict[int, int] = dataclasses.field(default_factory=dict)
+    """Keyed by ledger."""
     cluster_id: str = ""
+    started_cursors: dict[int, int] = dataclasses.field(default_factory=dict)
+    """By ledger, a log entry after cursors of which an event has been yielded."""
+    start_time_ms: int = 0
+    """If not 0, a ledger without a cursor starts at this Unix time instead of at its beginning."""
 
 
 @dataclass(frozen=True)

@@ -3,44 +3,59 @@
 import contextlib
 import http.client
 import json
-import random
-import ssl
+import os
+import selectors
 import struct
 import threading
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 
 from cervane.errors import CervaneError, Message
+from cervane.gateways import Gateways
 
-# A gateway answers a call, and reports progress on a stream, well within this.
-TIMEOUT_SECONDS = 20
+# The silence after which a gateway is probed. A stream reports progress every 5 s.
+_CALL_PROBE_DELAY_SECONDS = 1
+_STREAM_PROBE_DELAY_SECONDS = 6
+# This is half of a gateway's timeout, so that no request crosses its close.
+_MAX_IDLE_SECONDS = 60
+_MAX_REQUEST_BYTES = 8 << 20
 _END_OF_STREAM_FLAG = 2
 _ENVELOPE = struct.Struct(">BI")
 
 
+def _is_closed_by_peer(connection: http.client.HTTPSConnection) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
 class Transport:
-    """Uses one gateway until it fails, and then the next. It is safe for concurrent use."""
+    """Uses one gateway until it fails, and then the next. It is safe for concurrent use, and across a fork."""
 
     def __init__(self, addresses: Sequence[str], ca_file: str | None) -> None:
-        if not addresses or isinstance(addresses, str):
-            raise ValueError(f"addresses={addresses!r}, expected a list of at least one HOST:PORT")
-        self._addresses = list(addresses)
-        self._address_index = random.randrange(len(addresses))
-        self._tls_context = ssl.create_default_context(cafile=ca_file)
+        self._gateways = Gateways(addresses, ca_file)
         self._local = threading.local()
+
+    def _acquire_connection(self) -> tuple[int, http.client.HTTPSConnection]:
+        """Return this thread's idle connection if that is usable, or else a new one, with the index of its gateway."""
+        if idle := self._local.__dict__.pop("idle", None):
+            index, connection, process_id, expiry_time = idle
+            # On an inherited connection, a forked process could read another one's response.
+            is_current = process_id == os.getpid() and index == self._gateways.current_index
+            if is_current and time.monotonic() < expiry_time and not _is_closed_by_peer(connection):
+                return index, connection
+            connection.close()
+        return self._gateways.open_connection()
 
     @contextlib.contextmanager
     def _send_request(
-        self, method: str, token: str, content_type: str, body: bytes
+        self, method: str, token: str, content_type: str, body: bytes, probe_delay_seconds: int
     ) -> Iterator[http.client.HTTPResponse]:
         """Yield a successful response, and turn every failure into a CervaneError."""
-        index = self._address_index
-        idle_index, connection = self._local.__dict__.pop("idle", (None, None))
-        if idle_index != index:
-            if connection:
-                connection.close()
-            connection = http.client.HTTPSConnection(
-                self._addresses[index], timeout=TIMEOUT_SECONDS, context=self._tls_context
-            )
+        if len(body) > _MAX_REQUEST_BYTES:
+            raise CervaneError("BATCH_TOO_LARGE", f"request_bytes={len(body)}, expected at most {_MAX_REQUEST_BYTES}")
+        index, connection = self._acquire_connection()
+        self._gateways.monitor_call(index, connection, probe_delay_seconds)
         is_reusable = False
         try:
             headers = {"Authorization": f"Bearer {token}", "Content-Type": content_type}
@@ -49,39 +64,46 @@ class Transport:
             if response.status != http.HTTPStatus.OK:
                 raise _parse_failure(response.status, response.read())
             yield response
-            is_reusable = response.isclosed()
-        except ssl.SSLCertVerificationError as error:
-            raise CervaneError("UNKNOWN", f"address={self._addresses[index]}: {error}") from error
+            is_reusable = response.isclosed() and connection.sock is not None
         except (OSError, http.client.HTTPException, struct.error, json.JSONDecodeError, UnicodeDecodeError) as error:
-            self._address_index = (index + 1) % len(self._addresses)
-            raise CervaneError("UNAVAILABLE", f"address={self._addresses[index]}: {error!r}", True) from error
+            self._gateways.leave_gateway(index)
+            raise CervaneError("UNAVAILABLE", f"address={self._gateways.addresses[index]}: {error!r}", True) from error
         except CervaneError as error:
-            if error.code == "UNAVAILABLE":
-                self._address_index = (index + 1) % len(self._addresses)
+            if error.code in ("UNAVAILABLE", "UNKNOWN"):
+                self._gateways.leave_gateway(index)
             raise
         finally:
             if is_reusable:
-                self._local.idle = index, connection
+                self._local.idle = index, connection, os.getpid(), time.monotonic() + _MAX_IDLE_SECONDS
             else:
                 connection.close()
 
     def call_method(self, method: str, token: str, request: Message) -> Message:
         """Return the response of a unary method."""
-        with self._send_request(method, token, "application/json", json.dumps(request).encode()) as response:
+        body = json.dumps(request).encode()
+        with self._send_request(method, token, "application/json", body, _CALL_PROBE_DELAY_SECONDS) as response:
             message: Message = json.loads(response.read())
         return message
 
-    def read_stream(self, method: str, token: str, request: Message) -> Iterator[Message]:
-        """Yield the messages of an endless stream, until it fails."""
-        body = json.dumps(request).encode()
+    def read_stream(
+        self, method: str, token: str, request: Message, check_message: Callable[[Message, float], None]
+    ) -> Iterator[Message]:
+        """Yield the messages of an endless stream, until it fails or the process forks.
+
+        check_message first gets each one with the seconds of the wait for it. Its error counts as the gateway's.
+        """
+        body, process_id = json.dumps(request).encode(), os.getpid()
+        body = _ENVELOPE.pack(0, len(body)) + body
         with self._send_request(
-            method, token, "application/connect+json", _ENVELOPE.pack(0, len(body)) + body
+            method, token, "application/connect+json", body, _STREAM_PROBE_DELAY_SECONDS
         ) as response:
-            while True:
+            while process_id == os.getpid():
+                start_time = time.monotonic()
                 flags, size = _ENVELOPE.unpack(response.read(_ENVELOPE.size))
                 message = json.loads(response.read(size))
                 if flags & _END_OF_STREAM_FLAG:
                     raise CervaneError.from_status(message.get("error", {"code": "unavailable"}))
+                check_message(message, time.monotonic() - start_time)
                 yield message
 
 
@@ -89,5 +111,7 @@ def _parse_failure(http_status: int, body: bytes) -> CervaneError:
     with contextlib.suppress(ValueError):
         if isinstance(status := json.loads(body), dict) and isinstance(status.get("code"), str):
             return CervaneError.from_status(status)
+    if http_status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+        return CervaneError("BATCH_TOO_LARGE", "a proxy has refused the request with HTTP status=413")
     code = "unavailable" if http_status == 429 or http_status >= 500 else "unimplemented"
     return CervaneError.from_status({"code": code, "message": f"HTTP status={http_status}, body={body[:200]!r}"})

@@ -2,7 +2,8 @@
 
 import {setTimeout as sleep} from 'node:timers/promises';
 
-import {CervaneError, type ErrorDetail} from './errors.js';
+import {CervaneError, markResent, type WriteResult} from './errors.js';
+import {buildRequest, type EventBatch, finishBatch, FIRST_PARTIAL_CURSOR, LedgerSilences, startBatch} from './following.js';
 import {
   type BusinessDay, decodeRecord, type Encoded, type Event, type Obligation, type Position, type StatementEntry,
 } from './records.js';
@@ -14,7 +15,7 @@ const MAX_DELAY_MS = 5000;
 const DAY_POLL_MS = 1000;
 /** The longest delay of a timer. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
-const FIRST_PARTIAL_CURSOR = 2n ** 63n;
+const READ_METHOD = /^(Get|List|Check)/;
 /** A repetition of these is harmless only with a requestId, which some of them lack. */
 const UNREPEATABLE_METHODS = ['IssueToken', 'InjectFault', 'AddMember', 'AddMembers', 'RemoveMember', 'RevokeToken'];
 
@@ -29,7 +30,17 @@ export interface ClientOptions {
   onRenewal?: (token: string) => void;
 }
 
-interface EventBatch {ledger: number; cursor: string; clusterId: string; events: Encoded<Event>[]}
+export interface FollowOptions {
+  /** Follows only that day's ledgers, and ends after the day's last payment. */
+  untilDay?: BusinessDay;
+  participant?: string;
+  /**
+   * Gets the position whenever it has advanced, which it also does without events. Store it here too, or it expires
+   * while the member has none. A promise is awaited.
+   */
+  onProgress?: (position: Position) => unknown;
+}
+
 interface ListedDay {date: string; previousDate: string; phase: string; ledgers: Encoded<BusinessDay['ledgers'][0]>[]}
 interface StatementPage {accounts: {ledger: number; entries: Encoded<StatementEntry>[]}[]; nextPageToken: string}
 interface Renewal {token: string; identity: {expiresAtMs: string; renewableUntilMs: string}}
@@ -55,7 +66,10 @@ export class Client {
 
   constructor({addresses, token, caFile, retryMs = 60_000, onRenewal}: ClientOptions) {
     this.#transport = new Transport(addresses, caFile);
-    this.#token = token;
+    this.#token = token.trim();
+    if (/[^ -~]/.test(this.#token)) {
+      throw new TypeError('token has a control character or one outside ASCII');
+    }
     this.#retryMs = retryMs;
     void this.#renewToken(onRenewal);
   }
@@ -73,47 +87,63 @@ export class Client {
   }
 
   async #renewToken(onRenewal?: (token: string) => void): Promise<void> {
-    while (!this.#isClosed) {
+    for (let failureCount = 0; !this.#isClosed;) {
       let delayMs;
       try {
         const {token, identity} = await this.#transport.callMethod<Renewal>('RenewToken', this.#token, {});
         if (token !== this.#token) {
           this.#token = token;
-          onRenewal?.(token);
+          // The callback may throw, or return a promise that rejects.
+          Promise.resolve(token).then(onRenewal)
+            .catch((cause) => process.emitWarning(`onRenewal has failed, and the renewals continue: ${cause}`));
         }
         if (Number(identity.expiresAtMs) >= Number(identity.renewableUntilMs)) {
           return;
         }
         delayMs = Math.min(Math.max((Number(identity.expiresAtMs) - Date.now()) / 2, MIN_DELAY_MS), MAX_TIMER_MS);
+        failureCount = 0;
       } catch (cause) {
         const error = requireApiError(cause);
-        if (!error.retryable) {
-          return; // The next call reports the cause.
+        if (!error.retryable && error.code !== 'UNKNOWN' && error.code !== 'INTERNAL') {
+          return; // A gateway has refused the token. The next call reports the cause.
         }
-        delayMs = getDelayMs(2, error);
+        delayMs = getDelayMs(failureCount++, error);
       }
       await sleep(delayMs, undefined, {ref: false});
     }
   }
 
-  /** Calls any unary method with JSON messages, and retries it for retryMs while that is safe. */
+  #isRetryable(error: CervaneError, usedToken: string): boolean {
+    return error.retryable || (error.code === 'UNAUTHENTICATED' && usedToken !== this.#token);
+  }
+
+  /**
+   * Calls any unary method with JSON messages, and retries it for retryMs while that is safe. After an attempt that may
+   * have applied, the error of the call or of an item is its verdict or UNAVAILABLE.
+   */
   async callMethod<Response>(method: string, request: object): Promise<Response> {
-    return (await this.#retryCall<Response>(method, request)).response;
+    const {response, isUncertain} = await this.#retryCall<Response & WriteResult>(method, request);
+    if (isUncertain) {
+      markResent(response);
+    }
+    return response;
   }
 
   /** isUncertain is true if an earlier attempt may have applied. */
-  async #retryCall<Response>(method: string, request: {requestId?: string; obligations?: unknown}) {
+  async #retryCall<Response>(method: string, request: {requestId?: string; request_id?: string; obligations?: unknown}) {
     const deadlineMs = performance.now() + this.#retryMs;
-    const isRepeatable = !UNREPEATABLE_METHODS.includes(method) || Boolean(request.requestId);
+    const isRepeatable = !UNREPEATABLE_METHODS.includes(method) || Boolean(request.requestId || request.request_id);
     for (let failureCount = 0, isUncertain = false; ; failureCount++) {
+      const token = this.#token;
       try {
-        return {response: await this.#transport.callMethod<Response>(method, this.#token, request), isUncertain};
+        return {response: await this.#transport.callMethod<Response>(method, token, request), isUncertain};
       } catch (cause) {
         const error = requireApiError(cause);
-        if (!error.retryable || this.#isClosed || performance.now() > deadlineMs || (error.mayHaveApplied && !isRepeatable)) {
+        const isSafe = this.#isRetryable(error, token) && (isRepeatable || !error.mayHaveApplied);
+        if (!isSafe || this.#isClosed || performance.now() > deadlineMs) {
           throw isUncertain ? error.keepUncertainty() : error;
         }
-        isUncertain ||= error.mayHaveApplied;
+        isUncertain ||= error.mayHaveApplied && !READ_METHOD.test(method);
         await sleep(getDelayMs(failureCount, error));
       }
     }
@@ -124,19 +154,38 @@ export class Client {
    * If it throws, any of them may have been posted.
    */
   async postObligations(obligations: Obligation[]): Promise<(CervaneError | undefined)[]> {
-    const errors = [];
-    for (let start = 0; start < obligations.length; start += BATCH_SIZE) {
-      errors.push(...await this.#postBatch(obligations.slice(start, start + BATCH_SIZE)));
+    const errors: (CervaneError | undefined)[] = [];
+    for (let batchSize = BATCH_SIZE; errors.length < obligations.length;) {
+      const batch = obligations.slice(errors.length, errors.length + batchSize);
+      try {
+        errors.push(...await this.#postBatch(batch, errors.length));
+      } catch (cause) {
+        if (requireApiError(cause).code !== 'BATCH_TOO_LARGE' || batch.length === 1) {
+          throw cause;
+        }
+        batchSize = Math.floor(batch.length / 2);
+      }
     }
     return errors;
   }
 
-  async #postBatch(obligations: Obligation[]): Promise<(CervaneError | undefined)[]> {
-    const items: {post: Obligation; isUncertain?: boolean; error?: CervaneError}[] = obligations.map((post) => ({post}));
+  /** firstIndex is the caller's index of the first of obligations. */
+  async #postBatch(obligations: Obligation[], firstIndex: number): Promise<(CervaneError | undefined)[]> {
+    const items: {post: Obligation; index: number; isUncertain?: boolean; error?: CervaneError}[] =
+      obligations.map((post, offset) => ({post, index: firstIndex + offset}));
     const deadlineMs = performance.now() + this.#retryMs;
     for (let failureCount = 0, sent = items; ; failureCount++) {
-      const {response, isUncertain} = await this.#retryCall<{results: {error?: ErrorDetail}[]}>(
-        'PostObligations', {obligations: sent.map(({post}) => post)});
+      const request = {obligations: sent.map(({post}) => post)};
+      const {response, isUncertain} = await this.#retryCall<WriteResult>('PostObligations', request).catch((cause) => {
+        const error = requireApiError(cause);
+        const renumber = (text: string) =>
+          text.replace(/(?<=obligations\[)\d+/, (offset) => String(sent[Number(offset)]?.index ?? offset));
+        [error.stack, error.message] = [renumber(error.stack ?? ''), renumber(error.message)];
+        throw items.some((item) => item.isUncertain) ? error.keepUncertainty() : error;
+      });
+      if (response.results?.length !== sent.length) {
+        throw CervaneError.fromStatus({message: `result_count=${response.results?.length}, expected ${sent.length}`});
+      }
       for (const [index, item] of sent.entries()) {
         const detail = response.results[index]?.error;
         item.error = detail ? new CervaneError(detail) : undefined;
@@ -150,27 +199,31 @@ export class Client {
     }
   }
 
-  /**
-   * Yields each event after position at least once, across failures, and advances position past the processed ones.
-   * With untilDay, it follows only that day's ledgers, and ends after the day's last payment.
-   */
-  async* followEvents(
-    position: Position, {untilDay, participant}: {untilDay?: BusinessDay; participant?: string} = {},
-  ): AsyncGenerator<Event> {
+  /** Yields each event after position at least once, across failures, and advances position past the processed ones. */
+  async* followEvents(position: Position, {untilDay, participant, onProgress}: FollowOptions = {}): AsyncGenerator<Event> {
     const isFinished = () => this.#isClosed || untilDay?.ledgers.every(({ledger, lastCursor}) => {
       const cursor = BigInt(position.cursors[ledger] ?? 0);
       return lastCursor <= cursor && cursor < FIRST_PARTIAL_CURSOR;
     });
-    const ledgers = untilDay?.ledgers.map(({ledger}) => ledger);
-    for (let failureCount = 0; !isFinished(); failureCount++) {
+    const selectedLedgers = untilDay?.ledgers.map(({ledger}) => ledger);
+    const silences = new LedgerSilences();
+    for (let failureCount = 0, ledgers = selectedLedgers; !isFinished(); failureCount++) {
       const token = this.#token;
-      const request = {participant, ledgers, afterCursors: position.cursors, clusterId: position.clusterId};
       try {
-        for await (const batch of this.#transport.readStream<EventBatch>('StreamFlatEvents', token, request)) {
+        ledgers ??= (await this.#transport.callMethod<{ledgers: {ledger: number}[]}>('GetNetwork', token, {}))
+          .ledgers.map(({ledger}) => ledger);
+        silences.beginStream(selectedLedgers ?? [...ledgers, ...Object.keys(position.cursors).map(Number)]);
+        const request = {participant, ledgers: selectedLedgers, ...buildRequest(position, ledgers)};
+        const checkBatch = silences.checkBatch.bind(silences);
+        for await (const batch of this.#transport.readStream<EventBatch>('StreamFlatEvents', token, request, checkBatch)) {
           failureCount = 0;
+          startBatch(position, batch);
           yield* batch.events.map(decodeRecord<Event>);
-          position.cursors[batch.ledger] = batch.cursor;
-          position.clusterId = batch.clusterId;
+          finishBatch(position, batch);
+          if (!untilDay && ledgers.every((ledger) => ledger in position.cursors)) {
+            delete position.startTimeMs;
+          }
+          await onProgress?.(position);
           if (isFinished()) {
             return;
           }
@@ -178,7 +231,7 @@ export class Client {
       } catch (cause) {
         const error = requireApiError(cause);
         // A stream ends with the token that opened it.
-        if (!error.retryable && (error.code !== 'UNAUTHENTICATED' || token === this.#token)) {
+        if (!this.#isRetryable(error, token)) {
           throw error;
         }
         await sleep(getDelayMs(failureCount, error));

@@ -18,7 +18,9 @@ export interface RpcStatus {
 }
 
 /** These describe one attempt, although they are not retryable. */
-const ATTEMPT_CODES = ['UNAUTHENTICATED', 'INTERNAL', 'UNKNOWN_LEDGER', 'BATCH_TOO_LARGE', 'APPROVAL_PENDING', 'UNKNOWN'];
+const ATTEMPT_CODES = ['UNAUTHENTICATED', 'INTERNAL', 'BATCH_TOO_LARGE', 'APPROVAL_PENDING', 'UNKNOWN'];
+/** The UNKNOWN_LEDGER of a retired ledger, and its repetition, are verdicts. */
+const STORED_UNKNOWN_LEDGER = /ledger=\d+ is retired|was rejected with UNKNOWN_LEDGER/;
 /** Without the API's own detail, these RPC statuses come from a proxy or from a gateway that is stopping. */
 const TRANSIENT_STATUSES = ['unavailable', 'resource_exhausted', 'deadline_exceeded', 'canceled', 'internal', 'unknown'];
 
@@ -54,12 +56,37 @@ export class CervaneError extends Error {
 
   /** Whether every repetition of the write gets this error. */
   get isVerdict(): boolean {
-    return !this.retryable && !ATTEMPT_CODES.includes(this.code);
+    return this.code === 'UNKNOWN_LEDGER' ? STORED_UNKNOWN_LEDGER.test(this.message)
+      : !this.retryable && !ATTEMPT_CODES.includes(this.code);
   }
 
   /** Returns what to report if an earlier attempt may have applied. */
   keepUncertainty(): CervaneError {
     return this.isVerdict || this.code === 'UNAVAILABLE' || this.code === 'APPROVAL_PENDING' ? this
       : CervaneError.fromStatus({message: `an earlier attempt may have applied; the last failed with ${this.message}`});
+  }
+}
+
+/** A write's response, or that of one of its items. */
+export interface WriteResult {
+  error?: ErrorDetail;
+  duplicate?: boolean;
+  duplicateLedgers?: number[];
+  resent?: boolean;
+  results?: WriteResult[];
+  rejections?: WriteResult[];
+}
+
+/** Adjusts response, and those of its items, if it follows an attempt that may have applied. */
+export function markResent(response: WriteResult): void {
+  for (const result of [response, ...response.results ?? [], ...response.rejections ?? []]) {
+    if (result.duplicate || result.duplicateLedgers?.length) {
+      result.resent = true;
+    }
+    const error = result.error && new CervaneError(result.error);
+    const reported = error?.keepUncertainty();
+    if (reported !== error) {
+      result.error = {...result.error, code: 'ERROR_CODE_UNAVAILABLE', message: reported?.message, retryable: true};
+    }
   }
 }

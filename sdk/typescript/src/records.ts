@@ -50,11 +50,15 @@ export interface StatementEntry extends Booking {
   balance: bigint;
 }
 
-/** Where a stream of events resumes. Store it, as JSON, with the effects of the events. */
+/** Where a stream of events resumes. Store all of it, as JSON, with the effects of the events. */
 export interface Position {
   /** Keyed by ledger. */
   cursors: Record<number, string>;
   clusterId?: string;
+  /** By ledger, a log entry after cursors of which an event has been yielded. */
+  startedCursors?: Record<number, string>;
+  /** If it is set, a ledger without a cursor starts at this Unix time instead of at its beginning. */
+  startTimeMs?: number;
 }
 
 /** A closed day. */
