@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
@@ -14,11 +17,15 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxCheckBatchSize keeps a batch of rows with the longest fields within the gateway's size limit of a request.
-const maxCheckBatchSize = client.MaxBatchItems / 4
-
-// rateLimitDelay follows the SDK's own retries.
-const rateLimitDelay = 100 * time.Millisecond
+const (
+	// maxCheckBatchSize keeps a batch of rows with the longest fields within the gateway's size limit of a request.
+	maxCheckBatchSize = client.MaxBatchItems / 4
+	// A ledger makes up to 80 look-ups for each ID between two entries, so a small resolveBatchSize delays its writes less.
+	resolveBatchSize = 500
+	maxResolveCalls  = 4
+	// rateLimitDelay follows the SDK's own retries.
+	rateLimitDelay = 100 * time.Millisecond
+)
 
 // checkInBatches passes each batch of rows to check. It halves a batch that exceeds the size limit of a proxy, and waits
 // out a rate limit.
@@ -46,27 +53,41 @@ func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
 			rows = append(rows, &obligations[index])
 		}
 	}
-	return checkInBatches(j.ctx, rows, func(batch []*dayfile.Obligation) error {
-		request := &pb.PostObligationsRequest{ResolvesIds: true}
-		for _, row := range batch {
-			request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
-				Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
-			})
-		}
-		response, err := j.api.CheckObligations(j.ctx, request)
-		if err == nil && (len(response.ResolvedIds) != len(batch) || slices.Contains(response.ResolvedIds, "")) {
-			err = errors.New("a node of the cluster has an earlier release; repeat the import after its upgrade")
-		}
-		if err != nil {
-			return fmt.Errorf("look up other spellings of the IDs from row %d: %w; nothing was posted", batch[0].Row, err)
-		}
-		for index, row := range batch {
-			if id := response.ResolvedIds[index]; id != row.ID {
+	calls, ctx := errgroup.WithContext(j.ctx)
+	calls.SetLimit(maxResolveCalls)
+	var mutex sync.Mutex
+	resolveBatch := func(batch []*dayfile.Obligation) error {
+		ids, err := j.lookUpSpellings(ctx, batch)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, id := range ids {
+			if row := batch[index]; id != row.ID {
 				j.writtenIDs[row.Row], row.ID = row.ID, id
 			}
 		}
-		return nil
-	})
+		return err
+	}
+	for batch := range slices.Chunk(rows, resolveBatchSize) {
+		calls.Go(func() error { return checkInBatches(ctx, batch, resolveBatch) })
+	}
+	return calls.Wait()
+}
+
+func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligation) ([]string, error) {
+	request := &pb.PostObligationsRequest{ResolvesIds: true}
+	for _, row := range rows {
+		request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
+			Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
+		})
+	}
+	response, err := j.api.CheckObligations(ctx, request)
+	if err == nil && (len(response.ResolvedIds) != len(rows) || slices.Contains(response.ResolvedIds, "")) {
+		err = errors.New("a node of the cluster has an earlier release; repeat the import after its upgrade")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("look up other spellings of the IDs from row %d: %w; nothing was posted", rows[0].Row, err)
+	}
+	return response.ResolvedIds, nil
 }
 
 // checkAll is the dry run of postAll: the cluster says which rows it would reject, and which it already has.
