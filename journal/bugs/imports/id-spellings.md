@@ -8,6 +8,6 @@
 
 **Fix.** See [the decision](../../decisions/id-spellings.md). The reader refuses both numbers that have lost their form.
 
-**Cost.** A query for every numeric ID. One in ten files whose only long ID has 16 digits is refused.
+**Cost.** A query for every numeric ID: on 3 cores, 200,000 such rows took 3.8 to 6.0 s instead of 1.0 to 1.5 s (six imports each). One in ten files whose only long ID has 16 digits is refused.
 
 **Test.** `TestQueryResolvesTheSpellingOfEveryKindOfDebt`, `TestImportedDepositRepeatsEverySpellingOfItsID`, `TestDepositWithAnIDThatHasLostDigitsIsRefused`, `import.txtar`.
