@@ -56,6 +56,9 @@ type attemptProgress struct {
 	unavailableAtDerivation wire.LegSet
 	// hasDerivedRefund is true once the ledgers have proven that an aborted cycle is REFUNDED.
 	hasDerivedRefund bool
+	// hasRefusalCopy and copyDeadline are those of copyRefusal.
+	hasRefusalCopy bool
+	copyDeadline   deadline
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs wire.LegSet
 	losses      lossEvidence

@@ -70,6 +70,8 @@ type Driver struct {
 	admission                   *pb.AdmissionConditions
 	settingsRetryMS, lastTickMS int64
 	nextRetainMS                int64
+	// refusalCopyCount is the number of markers that copyRefusal has queued in this tick.
+	refusalCopyCount int
 	// meter counts the retired cycles of observeRetirement.
 	meter capacity.Meter
 
@@ -210,7 +212,7 @@ func (d *Driver) HandleNotices(record []byte, nowMS int64) error {
 func (d *Driver) Advance(nowMS int64) Output {
 	d.nowMS = nowMS
 	if elapsedMS := nowMS - d.lastTickMS; elapsedMS >= TickIntervalMS {
-		d.lastTickMS = nowMS
+		d.lastTickMS, d.refusalCopyCount = nowMS, 0
 		d.fireDeadlines(elapsedMS)
 	}
 	output := Output{Calls: d.appendRetainCalls(nil)}

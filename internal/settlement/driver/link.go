@@ -61,6 +61,8 @@ type link struct {
 	version uint8
 	// digests holds those of attachDigest that have yet to be sent.
 	digests pb.RecordDigestsCommand
+	// refusalCopies holds those of copyRefusal that have yet to be sent.
+	refusalCopies []*pb.LedgerCommand
 	// backlogDeadline runs while Reserves wait in the Driver. updateBacklog sets it and hasLongBacklog.
 	backlogDeadline deadline
 	hasLongBacklog  bool
@@ -85,7 +87,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
-	return target.appendEarlierUseCalls(calls)
+	return target.appendRefusalCopyCall(target.appendEarlierUseCalls(calls))
 }
 
 func (l *link) finishCall(call *Call) {

@@ -123,6 +123,8 @@ func (d *Driver) advanceAborted(c *cycle) {
 		// A ledger that cannot hear the others refunds nothing by itself, and only this record tells of its escrow.
 		if isReleased {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
+		} else {
+			d.copyRefusal(c)
 		}
 	case c.hasEarlierUse:
 		d.proposeWithdrawal(c)

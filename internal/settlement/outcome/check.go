@@ -165,7 +165,7 @@ func (t *Tracker) checkWithLedgers(
 	for index, derived := range derivations {
 		cycles[index] = derived.cycle
 	}
-	t.adoptRecordedRefunds(ctx, ledgers, cycles...)
+	t.adoptRecordedOutcomes(ctx, ledgers, cycles, derivations...)
 	for index, pending := range waiters {
 		if derived := derivations[index]; derived.cycle.GetStatus().IsFinal() {
 			unrecorded.addWaiter(pending, derived)

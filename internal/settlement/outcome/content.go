@@ -43,6 +43,8 @@ func (d *derivation) deriveContent(views ledgerViews) (*pb.Cycle, ledgerViews) {
 	switch {
 	case d.isUsed && !cycle.GetStatus().IsFinal() && hasRecord(ownViews, isExpired):
 		return d.deriveExpiredCycle(ownViews), views
+	case d.isUsed && cycle.GetStatus().IsFinal() && cycle.Status != statusRefused && d.mayBeOtherContent(ownViews):
+		return nil, views
 	case d.isUsed:
 		return cycle, views
 	case hasMarker:
@@ -52,6 +54,15 @@ func (d *derivation) deriveContent(views ledgerViews) (*pb.Cycle, ledgerViews) {
 	}
 	// The marker of other content on one of its ledgers refuses this one too.
 	return cycle, views
+}
+
+// mayBeOtherContent reports whether only the shard can tell whose attempts ownViews have. A ledger before
+// machine.VersionContentKeys may lack their digest, and its legs omit no_wait. A requested move is identified by any leg.
+func (d *derivation) mayBeOtherContent(ownViews ledgerViews) bool {
+	return d.binding == bindingUnknown && !swap.IsRequestedMove(d.submission) &&
+		!hasRecord(ownViews, func(record *pb.SubmissionRecord) bool {
+			return record.SubmissionDigest != 0 || len(record.SettledDigests) == 1
+		})
 }
 
 // removeRivals sets hasRival, and returns a copy of views in which the records of other content are empty.

@@ -152,7 +152,7 @@ func refundReservedCycle(t *testing.T, cluster *sim.Cluster) *pb.CycleSubmission
 	cluster.Shard.Kill()
 	cluster.Intercept = nil
 	cluster.RunFor(time.Minute)
-	newIsolatedGateway(t, cluster).requireAnswer(original, answerRefunded)
+	requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle("cycle"), refunded)
 	return original
 }
 
@@ -160,20 +160,31 @@ func TestEachLedgerOfARefundedCycleDetectsAReuse(t *testing.T) {
 	t.Parallel()
 	cluster := sim.NewCluster(t)
 	original := refundReservedCycle(t, cluster)
+	newIsolatedGateway(t, cluster).requireAnswer(original, answerRefunded)
 	for _, unreachable := range []uint32{1, 2} {
 		newIsolatedGateway(t, cluster, unreachable).requireAnswer(invertNoWait(original), answerConflict)
 	}
 }
 
 // The rules of version 6 are frozen, and take a digest only in a command of its own.
-func TestKnownIssueReuseOfACycleOfVersion6IsDetectedAfterALostDigest(t *testing.T) {
+func TestReuseOfACycleOfVersion6GetsNoOutcomeAfterALostDigest(t *testing.T) {
 	t.Parallel()
 	cluster := sim.NewClusterInVersion(t, machine.VersionContentKeys-1)
-	reuse := invertNoWait(refundReservedCycle(t, cluster))
-	answer := newIsolatedGateway(t, cluster).submitCycle(reuse)
-	knownissue.ExpectFailure(t, "has answer="+answerRefunded, compareAnswers(answerConflict, answer))
+	original := refundReservedCycle(t, cluster)
+	newIsolatedGateway(t, cluster).requireAnswer(invertNoWait(original), answerUnavailable)
+	newIsolatedGateway(t, cluster).requireAnswer(halveAmount(original), answerConflict)
 	cluster.Shard.Restart()
-	newGateway(t, cluster).requireAnswer(reuse, answerConflict)
+	newGateway(t, cluster).requireAnswer(invertNoWait(original), answerConflict)
+	newGateway(t, cluster).requireAnswer(original, answerRefunded)
+}
+
+// See journal/bugs/outcomes/reuse-overtakes-refusal.md for the proof that this test cannot pass.
+func TestKnownIssueReuseOnUnmarkedLedgersIsAConflict(t *testing.T) {
+	cluster, _ := prepareRefusal(t, 3, 4)
+	g := newGateway(t, cluster)
+	g.unreachableLedgers = []uint32{1, 2}
+	answer := g.submitCycle(preparePair(cluster, "cycle", 3, 4))
+	knownissue.ExpectFailure(t, "has answer="+answerSettled, compareAnswers(answerConflict, answer))
 }
 
 // See journal/bugs/outcomes/one-id-two-verdicts.md for the proof that this test cannot pass.

@@ -76,15 +76,20 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 		}
 		commands := map[uint32][]*pb.LedgerCommand{}
 		pending = slices.DeleteFunc(pending, func(next *derivation) bool { return !next.addMarkerCommands(commands) })
-		targets := slices.Sorted(maps.Keys(commands))
-		r.environment.RunConcurrently(len(targets), len(targets), func(index int) {
-			for unsent := commands[targets[index]]; len(unsent) > 0; {
-				count := max(pb.CountFittingItems(unsent, maxMarkerBytes), 1)
-				r.environment.ExecuteOnLedger(ctx, targets[index], unsent[:count], probeTimeout)
-				unsent = unsent[count:]
-			}
-		})
+		r.sendMarkers(ctx, commands)
 	}
+}
+
+// sendMarkers makes one attempt to commit each ledger's commands.
+func (r *Resolver) sendMarkers(ctx context.Context, commands map[uint32][]*pb.LedgerCommand) {
+	targets := slices.Sorted(maps.Keys(commands))
+	r.environment.RunConcurrently(len(targets), len(targets), func(index int) {
+		for unsent := commands[targets[index]]; len(unsent) > 0; {
+			count := max(pb.CountFittingItems(unsent, maxMarkerBytes), 1)
+			r.environment.ExecuteOnLedger(ctx, targets[index], unsent[:count], probeTimeout)
+			unsent = unsent[count:]
+		}
+	})
 }
 
 func (d *derivation) observeViews(views ledgerViews) {

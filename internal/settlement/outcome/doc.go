@@ -33,8 +33,8 @@
 // # Recorded outcomes
 //
 // Before a gateway reports a SETTLED or REFUNDED that the shard has not logged, it records that on the cycle's ledgers,
-// so that any one of them proves it later. One ledger also records the time of a derived outcome, which GetCycle
-// returns as answered_at_ms.
+// so that any one of them proves it later. It copies the marker of such a refusal to every reachable ledger. One ledger
+// also records the time of a derived outcome, which GetCycle returns as answered_at_ms.
 //
 // # Logged outcomes without the shard
 //

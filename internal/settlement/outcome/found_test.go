@@ -137,3 +137,26 @@ func TestFinderMarksOnlyAnUnseenFoundCycle(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundCycleIsShownOnlyOnceItsLedgersCanEndIt(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	release := holdReservations(cluster)
+	f, g := newFinder(t, cluster), newGateway(t, cluster)
+	f.submitFoundCycle()
+	listFoundCycles := func() []*pb.Cycle {
+		return g.resolver.CompleteList(t.Context(), 1, listCycles(cluster, &pb.InFlightCyclesQuery{}))
+	}
+	if listed, cycle := listFoundCycles(), g.lookUpCycle(foundID); len(listed) != 0 || cycle != nil {
+		t.Fatalf("the list has %v and the look-up {%v} before any reservation, expected no cycle", listed, cycle)
+	}
+	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.HasCommand(wire.CommandClaim) }
+	release()
+	cluster.RunUntilLegs(foundID, 2, pb.LegLocked, time.Second)
+	if listed := listFoundCycles(); len(listed) != 1 {
+		t.Fatalf("the list has %v after the reservations, expected the cycle", listed)
+	}
+	f.killShard()
+	cluster.RunFor(pairBound)
+	requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle(foundID), refunded)
+}

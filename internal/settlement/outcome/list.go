@@ -12,7 +12,8 @@ import (
 const lateCycleMargin = 10 * time.Second
 
 // CompleteList gives each cycle that shard has listed as in flight the outcome that its ledgers prove, because a
-// look-up may have reported that already. It omits a cycle that the shard withdraws instead, and modifies cycles.
+// look-up may have reported that already. It omits a cycle that the shard withdraws instead, and one of
+// isTracelessFoundCycle. It modifies cycles.
 func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cycle) []*pb.Cycle {
 	var inFlight, ended []*pb.Cycle
 	for _, cycle := range cycles {
@@ -27,13 +28,17 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 			cycle.LegStatuses, ended = nil, append(ended, cycle)
 		}
 	}
-	r.adoptRecordedRefunds(ctx, r.newRoundWithout(derivations...), inFlight...)
+	r.adoptRecordedOutcomes(ctx, r.newRoundWithout(derivations...), inFlight, derivations...)
+	isOmitted := map[*pb.Cycle]bool{}
 	for index, derived := range derivations {
 		setUnconfirmedLedgers(inFlight[index], derived.views)
+		isOmitted[inFlight[index]] = derived.isTracelessFoundCycle(inFlight[index])
 	}
 	// A list of finished cycles that follows should have these.
-	withdrawn := r.waitUntilLogged(ctx, shard, ended, derivations...)
-	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return slices.Contains(withdrawn, cycle) })
+	for _, withdrawn := range r.waitUntilLogged(ctx, shard, ended, derivations...) {
+		isOmitted[withdrawn] = true
+	}
+	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return isOmitted[cycle] })
 }
 
 // deriveListed returns a derivation for each of cycles.

@@ -68,7 +68,7 @@ func (r *Resolver) findIDInLedgers(ctx context.Context, hashlock []byte) (submis
 func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnknownToShard bool) (*pb.Cycle, bool) {
 	found, round := &derivation{submissionID: submissionID}, newLedgerRound(r.ledgers)
 	r.deriveCycles(ctx, round, []*derivation{found})
-	r.adoptRecordedRefunds(ctx, round, found.cycle)
+	r.adoptRecordedOutcomes(ctx, round, []*pb.Cycle{found.cycle}, found)
 	if isUnknownToShard {
 		swap.ResolveLostLegs(found.cycle, found.views)
 	}
@@ -118,12 +118,12 @@ func (r *Resolver) findInShards(
 }
 
 // completeCycle is addLegStatuses, but gives the shard time to log an outcome that the ledgers prove already.
-// It returns nil if the shard withdraws the cycle instead.
+// It returns nil if the shard withdraws the cycle instead, and for one of isTracelessFoundCycle.
 func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle) *pb.Cycle {
 	isLogged := cycle.Status.IsFinal()
 	found := r.addLegStatuses(ctx, cycle)
 	switch {
-	case !isLogged && found.hasOtherCycle(cycle):
+	case !isLogged && found.hasOtherCycle(cycle), found.isTracelessFoundCycle(cycle):
 		return nil
 	case !isLogged && cycle.Status.IsFinal():
 		if len(r.waitUntilLogged(ctx, shard, []*pb.Cycle{cycle}, found)) > 0 {
@@ -138,6 +138,13 @@ func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle
 // hasOtherCycle reports whether the ledgers have an earlier cycle than a shard's with the same ID, which that has lost.
 func (d *derivation) hasOtherCycle(cycle *pb.Cycle) bool {
 	return len(d.cycle.GetLegs()) > 0 && d.cycle.FirstTimeoutMs != cycle.FirstTimeoutMs
+}
+
+// isTracelessFoundCycle reports whether a shard's cycle is a found one in flight, and each of its ledgers has answered
+// without a trace of it. No client learns of such a cycle, because it has no outcome while its shard and its finder are down.
+func (d *derivation) isTracelessFoundCycle(cycle *pb.Cycle) bool {
+	return d.cycle == nil && isInFlight(cycle) && strings.HasPrefix(d.submissionID, swap.FinderPrefix) &&
+		len(listSilentLedgers(listLedgers(cycle), d.views)) == 0
 }
 
 // isRetired reports whether shard says that no ledger holds an escrow of a cycle whose outcome it has logged.
@@ -186,7 +193,7 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 		slices.Sort(awaited)
 		if len(awaited) > 0 {
 			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
-			r.adoptRecordedRefunds(ctx, r.newRoundWithout(found), cycle)
+			r.adoptRecordedOutcomes(ctx, r.newRoundWithout(found), []*pb.Cycle{cycle}, found)
 		}
 	}
 	completeLegStatuses(cycle)

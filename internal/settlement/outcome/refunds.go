@@ -14,6 +14,14 @@ import (
 func (r *Resolver) recordOutcomes(ctx context.Context, round *ledgerRound, derivations ...*derivation) {
 	r.recordSettlements(ctx, derivations...)
 	r.recordRefunds(ctx, round, derivations)
+	r.copyRefusals(ctx, round, derivations)
+}
+
+// adoptRecordedOutcomes gives each of cycles that is in flight the outcome that recordOutcomes has left on a ledger of
+// round. Each belongs to the derivation at its index, and may be nil.
+func (r *Resolver) adoptRecordedOutcomes(ctx context.Context, round *ledgerRound, cycles []*pb.Cycle, derivations ...*derivation) {
+	r.adoptRecordedRefunds(ctx, round, cycles...)
+	r.adoptCopiedRefusals(ctx, round, cycles, derivations)
 }
 
 // newRoundWithout returns a round of every ledger, except those that have not answered one of derivations.

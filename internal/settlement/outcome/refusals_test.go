@@ -289,8 +289,8 @@ func TestRefusalForDistantClocksExtendsNoRetention(t *testing.T) {
 	}
 }
 
-// Ledger 1 has the same record as in an outage without any outcome, which must read IN_DOUBT.
-func TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation(t *testing.T) {
+// refuseWithLostCancellation leaves a logged refusal whose leg on ledger 1 is still open.
+func refuseWithLostCancellation(t *testing.T) (*sim.Cluster, *pb.CycleSubmission) {
 	cluster := sim.NewCluster(t)
 	cluster.Intercept = func(message *sim.Message) {
 		message.IsLost = message.Ledger == 1 && message.HasCommand(wire.CommandCancel)
@@ -300,20 +300,68 @@ func TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation(t *te
 	cluster.Submit(submission)
 	cluster.RunFor(2 * time.Second)
 	requireStatus(t, cluster.Shard.GetCycle("cycle"), refused)
-	status := newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle").GetStatus()
+	return cluster, submission
+}
+
+func TestLoggedRefusalIsReadFromALedgerThatMissedItsCancellation(t *testing.T) {
+	cluster, _ := refuseWithLostCancellation(t)
+	requireStatus(t, newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle"), refused)
+	cluster, submission := refuseWithLostCancellation(t)
+	newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerDerivedRefusal)
+}
+
+// Ledger 1 has the same record as in an outage without any outcome, which must read IN_DOUBT.
+func TestKnownIssueLoggedRefusalIsReadWithoutAnyMarker(t *testing.T) {
+	cluster, _ := refuseWithLostCancellation(t)
+	status := newIsolatedGateway(t, cluster, 2, 3, 4).lookUpCycle("cycle").GetStatus()
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refused.String(), status.String()))
 }
 
-func TestKnownIssueUnloggedRefusalIsReadWithoutItsLedgers(t *testing.T) {
+// The shard has reserved on ledger 1, or on no ledger.
+func TestUnloggedRefusalIsReadWithoutItsLedgers(t *testing.T) {
+	t.Parallel()
+	for _, hasAttempt := range []bool{false, true} {
+		cluster := sim.NewCluster(t)
+		cluster.Intercept = func(message *sim.Message) { message.IsLost = message.Ledger == 2 }
+		submission := postCycleOnLedger2(cluster)
+		if hasAttempt {
+			submission = preparePair(cluster, "pair", 1, 2)
+			submission.SubmissionId = "cycle"
+		}
+		cluster.Submit(submission)
+		cluster.RunFor(100 * time.Millisecond)
+		cluster.Shard.Kill()
+		cluster.Intercept = nil
+		newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
+		cluster.RunFor(65 * time.Second)
+		cluster.GetLedger(1).IsDown = hasAttempt
+		g := restartShardWithoutLedger2(t, cluster)
+		if hasAttempt {
+			g.unreachableLedgers = []uint32{1, 2}
+		}
+		if logged := cluster.Shard.GetCycle("cycle"); logged.Status.IsFinal() {
+			t.Fatalf("the shard has cycle={%v}, expected no outcome", logged)
+		}
+		requireStatus(t, g.lookUpCycle("cycle"), refused)
+		requireStatus(t, g.resolver.CompleteList(t.Context(), 1, listCycles(cluster, &pb.InFlightCyclesQuery{}))[0], refused)
+		g.requireAnswer(submission, answerDerivedRefusal)
+	}
+}
+
+func TestMarkerOfOtherContentRefusesNoCycleInDoubt(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t)
-	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.Ledger == 2 }
-	submission := postCycleOnLedger2(cluster)
-	cluster.Submit(submission)
-	cluster.RunFor(100 * time.Millisecond)
-	cluster.Shard.Kill()
-	cluster.Intercept = nil
-	newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
-	cluster.RunFor(65 * time.Second)
-	status := restartShardWithoutLedger2(t, cluster).lookUpCycle("cycle").GetStatus()
-	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refused.String(), status.String()))
+	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerDerivedRefusal)
+	holdReservations(cluster)
+	cluster.Submit(preparePair(cluster, "cycle", 1, 2))
+	g := newGateway(t, cluster)
+	g.unreachableLedgers = []uint32{1, 2}
+	requireStatus(t, g.lookUpCycle("cycle"), pb.CycleStatus_CYCLE_STATUS_IN_DOUBT)
+}
+
+// Only the shard decides a reason, and it may later log another one than the ledgers show.
+func TestKnownIssueRefusalWithoutTheShardHasAReason(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	answer := newIsolatedGateway(t, cluster).submitCycle(preparePair(cluster, "cycle", 1, 2))
+	knownissue.ExpectFailure(t, "has answer="+answerDerivedRefusal, compareAnswers(answerAbandoned, answer))
 }

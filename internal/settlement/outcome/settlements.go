@@ -25,10 +25,10 @@ func (d *derivation) listSettledDigests() []uint64 {
 			return digests
 		}
 	}
-	var submission wire.Submission
-	submission.SetMessage(&pb.CycleSubmission{Amount: d.cycle.Amount, Legs: d.cycle.Legs}, nil)
-	content := submission.ComputeDigest()
-	digests := []uint64{wire.BuildMarkerDigest(content, false), wire.BuildMarkerDigest(content, true)}
+	var digests []uint64
+	for _, submission := range listPossibleSubmissions(d.cycle) {
+		digests = append(digests, submission.ComputeMarkerDigest())
+	}
 	// No ledger has one of them if the cycle began before machine.VersionContentKeys.
 	for _, ledger := range ledgers {
 		if digest := d.views[ledger].Record.GetSubmissionDigest(); slices.Contains(digests, digest) {
@@ -36,6 +36,16 @@ func (d *derivation) listSettledDigests() []uint64 {
 		}
 	}
 	return digests
+}
+
+// listPossibleSubmissions returns the submission of cycle, which has every leg, with each value of no_wait.
+func listPossibleSubmissions(cycle *pb.Cycle) (submissions []*wire.Submission) {
+	for _, noWait := range []bool{false, true} {
+		submission := &wire.Submission{}
+		submission.SetMessage(&pb.CycleSubmission{Amount: cycle.Amount, Legs: cycle.Legs, NoWait: noWait}, nil)
+		submissions = append(submissions, submission)
+	}
+	return submissions
 }
 
 // listUnrecordedLedgers returns the reachable ledgers of a SETTLED cycle that lack its record.

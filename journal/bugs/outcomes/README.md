@@ -38,8 +38,8 @@
 - [An agent that rejected one cycle was left out of all](rejected-cycle.md)
 - [A repeated claim was NOT_FOUND, although it had paid](repeated-claim-not-found.md)
 - [A repeated command for a cancelled debt answered INVALID_AMOUNT](repetition-after-cancellation.md)
-- [Without the shard, a reused ID got the outcome of its first use](reuse-matches-first-use.md) (known issue)
-- [A reuse took the ID of a refused submission](reuse-overtakes-refusal.md)
+- [Without the shard, a reused ID got the outcome of its first use](reuse-matches-first-use.md)
+- [A reuse took the ID of a refused submission](reuse-overtakes-refusal.md) (known issue)
 - [A set-off leg was claimed after its published timeout](set-off-timeout.md)
 - [A settled cycle showed a claimed leg as unseen](settled-leg-unseen.md)
 - [Two shards admitted one submission ID](shard-count-falls.md)

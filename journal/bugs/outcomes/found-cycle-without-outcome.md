@@ -24,6 +24,9 @@ submitted ID X, and in E2 it had stopped just before. Every running process has 
 cycle in E2, so E1 gets no outcome either. Such a cycle holds nothing. Only a commit on a ledger before every submission would tell
 the two apart. That is not built: it adds a commit delay to each found cycle, and fails in turn while that ledger is down.
 
+**No client waits for it.** Lists and look-ups omit a found cycle in flight if each of its ledgers answers without a trace of it (`TestFoundCycleIsShownOnlyOnceItsLedgersCanEndIt`).
+They read those ledgers anyway. With a silent ledger the cycle is shown, because it may hold an escrow there.
+
 **Cost.** Each finder queries every ledger once a second, and an active one each shard twice. It holds about 1.5 s of submissions.
 It sends nothing to a shard that has been silent for 5 s, until that answers a query.
 

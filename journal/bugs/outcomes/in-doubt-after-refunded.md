@@ -28,5 +28,10 @@ the legs and its reply was lost. Only `IN_DOUBT` is right for both.
 
 ## Refusals
 
-A refusal has no such record (`TestKnownIssueUnloggedRefusalIsReadWithoutItsLedgers`). Its marker is on the other ledgers, but a look-up by ID cannot tell that from the marker of other
-content, which does not stop the shard's cycle. Not tried: the shard could send the digest of its cycle with the answer, and a marker with that digest would then prove the refusal.
+A refusal had no such record, and read `IN_DOUBT` at a gateway that reached none of its ledgers. A look-up by ID could not tell its marker on another ledger from that of other
+content, and a refusal with an attempt had no marker there. A gateway now copies each unlogged refusal to every reachable ledger, and a reader that misses one of a cycle's ledgers asks the
+others for a marker with the cycle's digest. It computes that from the legs, for both values of `no_wait`: those contents share their ledgers, so a marker of one bars both.
+
+**Cost.** Such a refusal waits for one more read and commit, and a read of a cycle with a silent ledger for one more query.
+
+**Tests.** `TestUnloggedRefusalIsReadWithoutItsLedgers` and `TestMarkerOfOtherContentRefusesNoCycleInDoubt`.

@@ -42,11 +42,16 @@ names the ledgers, and `WatchCycle` and `cycle watch` wait.
 
 **Tests.** `TestLoggedSettlementIsReadWithoutItsShardAndOneLedger`, `TestSettlementBoundCoversNoUnfinishedCycle` and `TestLoggedSettlementIsNotInDoubtWithoutABound`.
 
+## A refusal whose cancellation a ledger has missed
+
+It read `IN_DOUBT` from that ledger, without the shard and the marked ledgers. A second after such an outcome, the shard now sends one copy of the marker to a ledger outside the cycle,
+at most 1,000 a second. A copy on every ledger would multiply the work that follows a ledger's failure. The test is `TestLoggedRefusalIsReadFromALedgerThatMissedItsCancellation`.
+
 ## Still open
 
 A settlement that no bound covers is `UNAVAILABLE` without its shard and one ledger (`TestKnownIssueLatestSettlementIsReadWithoutItsShardAndOneLedger`), and so
 is a logged refund until 10 s after its final timeout. Only a commit on the ledgers before each report could prevent that.
 
-A logged refusal also reads `IN_DOUBT` from a ledger that has missed its cancellation, without the shard and the marked ledgers
-(`TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation`). That ledger holds an open leg, as it does when there is no
-outcome, for which `IN_DOUBT` is [promised](../../../docs/concepts/guarantees.md).
+A logged refusal reads `IN_DOUBT` from a ledger that has missed its cancellation, if no ledger with a marker answers
+(`TestKnownIssueLoggedRefusalIsReadWithoutAnyMarker`). That ledger holds an open leg, as it does when there is no
+outcome, for which `IN_DOUBT` is [promised](../../../docs/concepts/guarantees.md). A copy before the report would close the first second, but put each refusal behind its slowest ledger.

@@ -17,13 +17,8 @@ digest answers `ID_CONFLICT`. The digest is a command of its own, because an ear
 
 **Tests.** `content_test.go` in `internal/settlement/outcome`.
 
-## Still open
+## Without a digest
 
-Without a digest, the legs decide until the shard returns. That is so for a cycle from before the upgrade, whose `no_wait` no ledger has stored.
-It is also so for an unsettled cycle if each reachable ledger lost the digest but not the next command, and the shard stopped before it
-repeated the digest: `TestKnownIssueReuseIsDetectedIfTheShardStopsAfterALostDigest`. The repetition cannot cover that. A reservation that awaits
-the digest's answer would, at one more ledger commit for every submitted cycle. That has not been built.
-
-## Later
-
-Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.
+Version 7 sends the digest with each command: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md). A ledger may lack that of an earlier cycle, and the legs then decided,
+so a reuse that differed in `no_wait` or on an unreachable ledger got the first use's `SETTLED` or `REFUNDED`. No ledger can tell that reuse from a repetition. Both now wait for the shard, and
+are `UNAVAILABLE` at their bound. `GetCycle` still gives the outcome. The test is `TestReuseOfACycleOfVersion6GetsNoOutcomeAfterALostDigest`.

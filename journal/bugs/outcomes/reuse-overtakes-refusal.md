@@ -24,6 +24,8 @@ the ID. No protocol prevents that. Let a partition separate a gateway and ledger
 refuse the original within its bound. The other side holds the same as if the original did not exist, and must settle the reuse. The ID then has two
 outcomes, and that side cannot tell a repetition of the original from a new reuse. Only its answer after the partition could be improved.
 
+`TestKnownIssueReuseOnUnmarkedLedgersIsAConflict` shows that partition.
+
 **Failed attempt.** Before it answered `ID_CONFLICT`, a gateway read the submission's ledgers, and returned the refusal if a marker
 had its digest. `TestKnownIssueReuseOnUnmarkedLedgersDoesNotOvertakeARefusal` then passed, and `TestConflictThatWroteMarkersStaysAConflict`
 failed: a gateway that sees the first use only after it has written its markers answers `ID_CONFLICT`, which became `REFUSED`. Both leave
