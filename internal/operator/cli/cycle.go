@@ -201,7 +201,7 @@ func newCycleListCommand(connection *connectionFlags) *cobra.Command {
 func newCycleWatchCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "watch [SUBMISSION_ID | CYCLE_ID]",
-		Short: "Print a cycle's changes until its outcome; without an ID, every new outcome (operators only)",
+		Short: "Print a cycle's changes until its outcome; without an ID, every new outcome (operators and auditors)",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: connection.withSession(func(s *session) error {
 			if len(s.arguments) == 0 {

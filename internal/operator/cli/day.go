@@ -10,7 +10,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const payDueUsage = "first pay the due debts, oldest first, by set-off and from their debtors' free funds"
+const payDueUsage = "first pay the due debts, urgent and then oldest first, by set-off and from their debtors' free funds"
 
 var dayTable = messageTable[*pb.BusinessDay]{
 	columns: []tableColumn{{"DATE", 0}, {"PHASE", 0}, {"CUT-OFF", 0}, {"CLOSED BY", 0}, {"PAY DUE", 0}},

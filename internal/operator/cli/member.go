@@ -30,7 +30,7 @@ func newMemberListCommand(connection *connectionFlags) *cobra.Command {
 func newMemberRemoveCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove PARTICIPANT",
-		Short: "Remove a member that has no funds and no open debt",
+		Short: "Remove a member that has no funds and no open debt, trade or withdrawal",
 		Long: `End a membership and revoke the member's tokens. Nobody can then post or transfer to the name,
 and a name that looks like it can be added. Its empty accounts and its history stay.`,
 		Args: cobra.ExactArgs(1),

@@ -61,7 +61,7 @@ the cluster need not be running: the name and the token are then registered at t
 Each "token revoke --participant" and each removal begins a new epoch of the member's tokens. A running cluster supplies the
 epoch. Otherwise --epoch must name it, or the token is refused.
 
-A participant's token covers only its own accounts, debts and legs. An auditor's reads everything and changes nothing.
+A participant's token covers only its own accounts, debts and legs. An auditor's reads everything, and writes only as a vault's attestor.
 --permissions limits a token to some of read, post (obligations and cycles), funds (cash) and admin (tokens and settings).
 A member issues its own tokens with --token, if that has the admin permission.
 The token's ID, which "token revoke" needs, goes to standard error.`,

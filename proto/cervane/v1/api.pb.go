@@ -94,7 +94,7 @@ const (
 	TokenRole_TOKEN_ROLE_UNSPECIFIED TokenRole = 0
 	TokenRole_TOKEN_ROLE_PARTICIPANT TokenRole = 1
 	TokenRole_TOKEN_ROLE_OPERATOR    TokenRole = 2
-	// Reads whatever an operator can, and changes nothing.
+	// Reads whatever an operator can, and writes only as a vault's attestor.
 	TokenRole_TOKEN_ROLE_AUDITOR TokenRole = 3
 )
 
@@ -2696,7 +2696,7 @@ type CloseDayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// YYYY-MM-DD: after the latest close, and at most tomorrow in UTC.
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
-	// Before the cut-off, pay the due debts, oldest first, by set-off and from their debtors' free funds.
+	// Before the cut-off, pay the due debts, urgent and then oldest first, by set-off and from their debtors' free funds.
 	PayDue bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
 	// Begins the close although a ledger is down, as a schedule does.
 	AllowPartial  bool `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`

@@ -551,7 +551,7 @@ const (
 	CycleStatus_CYCLE_STATUS_SETTLED  CycleStatus = 3
 	CycleStatus_CYCLE_STATUS_REFUSED  CycleStatus = 4
 	CycleStatus_CYCLE_STATUS_REFUNDED CycleStatus = 5
-	// Some legs were claimed and others refunded. Possible only without the refund guard.
+	// Some legs were claimed and others refunded. Possible only without the refund guard, or after an accepted loss of data.
 	CycleStatus_CYCLE_STATUS_PARTIAL CycleStatus = 6
 )
 

@@ -422,7 +422,7 @@ type ClearingServiceClient interface {
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Adds up to 10,000 members. Operators only.
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
-	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
+	// Removes a member that has no funds and no open debt, trade or withdrawal, and revokes its tokens. Operators only.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
 	// Lists the members in the order in which they joined.
 	// Operators and auditors only.
@@ -432,7 +432,7 @@ type ClearingServiceClient interface {
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
 	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
-	// balance, an open obligation or an open leg, and lists them. Operators only.
+	// balance, or an open obligation, trade, withdrawal or leg, and lists them. Operators only.
 	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
 	// Signs a new token. A participant issues only its own, which end no later than the caller's renewals.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
@@ -1909,7 +1909,7 @@ type ClearingServiceHandler interface {
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Adds up to 10,000 members. Operators only.
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
-	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
+	// Removes a member that has no funds and no open debt, trade or withdrawal, and revokes its tokens. Operators only.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
 	// Lists the members in the order in which they joined.
 	// Operators and auditors only.
@@ -1919,7 +1919,7 @@ type ClearingServiceHandler interface {
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
 	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
-	// balance, an open obligation or an open leg, and lists them. Operators only.
+	// balance, or an open obligation, trade, withdrawal or leg, and lists them. Operators only.
 	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
 	// Signs a new token. A participant issues only its own, which end no later than the caller's renewals.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
