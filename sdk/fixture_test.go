@@ -35,6 +35,8 @@ import (
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
+const proxiedHost = "gateway.invalid"
+
 // startDriverFunc starts one SDK's client, and returns the function that runs a command with it. The commands are
 // "post [COUNT]", "batch", "remove", "follow", which returns the next event's ID, and in Python "fork".
 type startDriverFunc func(t *testing.T, addresses []string, caFile string) (runCommand func(string) string)
@@ -163,6 +165,7 @@ func (g *mockGateway) replaceAuthority(t *testing.T) {
 	require.NoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: rand.Text()}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true, BasicConstraintsValid: true,
+		DNSNames:  []string{proxiedHost},
 		KeyUsage:  x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
 	}

@@ -3,8 +3,10 @@ package sdk_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"slices"
 	"strings"
@@ -256,4 +258,28 @@ func checkFork(t *testing.T, start startDriverFunc) {
 		}
 		return nil
 	})
+}
+
+// Only the proxy knows proxiedHost.
+func (e example) checkProxy(t *testing.T) {
+	gateway := &mockGateway{}
+	upstreamAddress := gateway.startServers(t, 1)[0]
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		const credentials = "Basic dXNlcjpwQHNz"
+		upstream, err := net.Dial("tcp", upstreamAddress)
+		if err != nil || request.Host != proxiedHost+":443" || request.Header.Get("Proxy-Authorization") != credentials {
+			t.Errorf("request=%+v with error=%v, expected a tunnel with the credentials", request, err)
+			return
+		}
+		downstream, _, _ := http.NewResponseController(writer).Hijack()
+		fmt.Fprint(downstream, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(upstream, downstream); _ = upstream.Close() }()
+		go func() { _, _ = io.Copy(downstream, upstream); _ = downstream.Close() }()
+	}))
+	t.Cleanup(proxy.Close)
+	proxyURL := "http://user:p%40ss@" + proxy.Listener.Addr().String()
+	e.environment = slices.Concat(e.environment, []string{"HTTPS_PROXY=" + proxyURL, "https_proxy=" + proxyURL, "NO_PROXY=", "no_proxy="})
+	if answer := e.startDriver(t, []string{proxiedHost + ":443"}, gateway.caFile)("post"); answer != "OK\n" {
+		t.Errorf("answer=%q, expected OK", answer)
+	}
 }

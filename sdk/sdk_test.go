@@ -94,6 +94,7 @@ func TestPackages(t *testing.T) {
 			t.Run("cluster", installed.checkReconciliation)
 			t.Run("failures", installed.checkRecoveryFromFailures)
 			t.Run("uncertainty", installed.checkUncertainty)
+			t.Run("proxy", installed.checkProxy)
 			sharedRules.runAll(t, installed.startDriver)
 			packageRules.runAll(t, installed.startDriver)
 			if name == "python" {

@@ -1,9 +1,13 @@
 """The selection of a gateway, and the connections to it."""
 
+import base64
 import contextlib
 import http.client
 import random
+import re
 import ssl
+import urllib.parse
+import urllib.request
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -15,7 +19,20 @@ TIMEOUT_SECONDS = 20
 _SHORT_TIMEOUT_SECONDS = 1.25
 _SILENCE_STEP_SECONDS = 0.25
 
+_LOOPBACK_ADDRESS = re.compile(r"(localhost|127\.[\d.]+|\[::1])(:\d+)?")
+
 _Result = TypeVar("_Result")
+
+
+def _find_proxy(address: str) -> urllib.parse.SplitResult | None:
+    """Apply HTTPS_PROXY and NO_PROXY."""
+    url = urllib.request.getproxies().get("https")
+    if not url or _LOOPBACK_ADDRESS.fullmatch(address) or urllib.request.proxy_bypass(address):
+        return None
+    proxy = urllib.parse.urlsplit(url if "://" in url else f"http://{url}")
+    if proxy.scheme != "http" or not proxy.hostname:
+        raise ValueError(f"HTTPS_PROXY has scheme={proxy.scheme!r} and host={proxy.hostname!r}, expected http://HOST")
+    return proxy
 
 
 class _MonitoredSocket(ssl.SSLSocket):
@@ -50,6 +67,7 @@ class Gateways:
         if not addresses or isinstance(addresses, str) or any(len(address.split()) != 1 for address in self.addresses):
             raise ValueError(f"addresses={addresses!r}, expected a list of at least one HOST:PORT")
         self.current_index = random.randrange(len(addresses))
+        self._proxies = [_find_proxy(address) for address in self.addresses]
         self._ca_file = ca_file
         self._load_authorities()
 
@@ -71,13 +89,21 @@ class Gateways:
             # While the file is missing or being rewritten, its previous content stays in use.
             with contextlib.suppress(OSError):
                 self._load_authorities()
-        address = self.addresses[index]
-        connection = http.client.HTTPSConnection(address, timeout=timeout_seconds, context=self._tls_context)
+        address, proxy = self.addresses[index], self._proxies[index]
+        host, port = (str(proxy.hostname), proxy.port or 80) if proxy else (address, None)
+        connection = http.client.HTTPSConnection(host, port, timeout=timeout_seconds, context=self._tls_context)
+        if proxy:
+            credentials = urllib.parse.unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
+            headers = {"Proxy-Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
+            connection.set_tunnel(address, headers=headers if proxy.username else None)
         try:
             connection.connect()
         except OSError:
             connection.close()
             raise
+        except http.client.HTTPException as error:
+            connection.close()
+            raise OSError(f"the proxy's response is malformed: {error!r}") from error
         return connection
 
     def open_connection(self) -> tuple[int, http.client.HTTPSConnection]:

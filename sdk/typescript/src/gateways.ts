@@ -5,6 +5,8 @@ import type {ClientRequest} from 'node:http';
 import {Agent, request} from 'node:https';
 import {createSecureContext, type SecureContext} from 'node:tls';
 
+import {findProxy, openTunnel} from './proxy.js';
+
 /** A gateway answers a call, and reports progress on a stream, well within this. */
 const TIMEOUT_MS = 20_000;
 const PROBE_TIMEOUT_MS = 1250;
@@ -13,7 +15,7 @@ const SILENCE_STEP_MS = 250;
 /** This is half of a gateway's timeout, so that no request crosses its close. */
 const MAX_IDLE_MS = 60_000;
 
-/** Reads caFile for each connection. */
+/** Reads caFile for each connection, and uses a proxy if one applies. */
 class ReloadingAgent extends Agent {
   readonly #caFile?: string;
   #context?: SecureContext;
@@ -40,7 +42,15 @@ class ReloadingAgent extends Agent {
     } catch {
       // While the file is missing or being rewritten, its previous content stays in use.
     }
-    return super.createConnection(Object.assign({secureContext: this.#context}, options), callback);
+    const [host, port] = [options.host ?? '', Number(options.port)];
+    const [proxy, tlsOptions] = [findProxy(host, port), {...options, secureContext: this.#context}];
+    if (!proxy) {
+      return super.createConnection(tlsOptions, callback);
+    }
+    const finish = callback as (error: Error | null, socket?: unknown) => void;
+    openTunnel(proxy, host, port)
+      .then((socket) => finish(null, super.createConnection(Object.assign(tlsOptions, {socket}))), finish);
+    return undefined;
   }
 }
 
