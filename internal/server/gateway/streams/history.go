@@ -22,3 +22,16 @@ func (s *Service) checkHistory(clusterID string, role config.Role, group uint32,
 	rejection.BackupCursor = sharedCursor
 	return rejection
 }
+
+// checkResumedBatch refuses a partial cursor unless the message after it, which has nextCursor, continues its batch. A
+// group accepts the cursor before an entry that it has lost.
+func checkResumedBatch(groupName string, cursor, nextCursor uint64) *pb.Error {
+	batchCursor := pb.GetBatchCursor(cursor)
+	if !pb.IsPartialCursor(cursor) || pb.GetBatchCursor(nextCursor) <= batchCursor {
+		return nil
+	}
+	rejection := pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED,
+		"%s: cursor=%d is in the batch at cursor=%d, which a restore or an accepted loss has undone", groupName, cursor, batchCursor)
+	rejection.BackupCursor = batchCursor - 1
+	return rejection
+}

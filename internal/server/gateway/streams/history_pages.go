@@ -41,6 +41,13 @@ func (f *eventFeed) readHistoryPage(
 		}
 		result.Cursor = cursor
 	}
+	nextCursor := result.Cursor
+	if len(result.EventBatches) > 0 {
+		nextCursor = result.EventBatches[0].Cursor
+	}
+	if err := checkResumedBatch(f.ledger.Name, cursor, nextCursor); err != nil {
+		return nil, false, err
+	}
 	for _, source := range result.EventBatches {
 		batch := &eventBatch{cursor: source.Cursor}
 		for _, event := range source.Events {

@@ -64,16 +64,18 @@ func forwardRecords(
 	start streamStart,
 	send func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error,
 ) error {
-	position := pb.DecodeCursor(start.GetAfterCursor())
+	position, sentCursor := pb.DecodeCursor(start.GetAfterCursor()), start.GetAfterCursor()
 	if start.GetFromTip() {
-		position = pb.StreamPosition{AfterCursor: replica.CursorTip}
+		position, sentCursor = pb.StreamPosition{AfterCursor: replica.CursorTip}, 0
 	}
 	var sendError error
 	err := s.Client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor,
 		func(cursor uint64, timeMS int64, record []byte) error {
-			// A heartbeat before a partly sent batch would move the client's cursor back.
-			if position.ItemCount == 0 || cursor > position.AfterCursor {
-				sendError = send(position, cursor, timeMS, record)
+			if err := checkResumedBatch(s.Name, sentCursor, cursor); err != nil {
+				sendError = err
+			} else if position.ItemCount == 0 || cursor > position.AfterCursor {
+				// A heartbeat before a partly sent batch would move the client's cursor back.
+				sentCursor, sendError = cursor, send(position, cursor, timeMS, record)
 			}
 			return sendError
 		})

@@ -150,3 +150,18 @@ func TestWatchEndsWhenItsLedgerIsUnreachable(t *testing.T) {
 		t.Errorf("the watch has ended with %v, expected %s", account.Err(), apierror.Unavailable)
 	}
 }
+
+// The entry at cursor 1 has no events, like one that has been lost after the first part of its batch was sent.
+func TestPartialCursorOfAMissingBatchIsRefused(t *testing.T) {
+	t.Parallel()
+	const partialCursor = 1<<63 | 1<<47
+	f, ctx := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0"), apitest.NewTestContext(t)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "wire", 1))
+	refuseBatch := func(batch *pb.LedgerEventBatch) error {
+		return fmt.Errorf("the stream has sent cursor=%d", batch.Cursor)
+	}
+	err := f.Operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: partialCursor}, refuseBatch)
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED, "has undone")
+	request := &pb.StreamParticipantEventsRequest{Participant: "alice", AfterCursors: map[uint32]uint64{1: partialCursor}}
+	apitest.ExpectError(t, f.Operator.FollowParticipant(ctx, request, refuseBatch), pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED, "has undone")
+}
