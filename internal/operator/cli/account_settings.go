@@ -121,7 +121,7 @@ func printSettings(s *session, list iter.Seq2[*pb.Account, error], applied *pb.C
 			accounts = applied.Accounts
 			break
 		} else if err != nil {
-			return err
+			return reportUnreadState(s, kind, err)
 		}
 		accounts = append(accounts, account)
 	}

@@ -62,6 +62,17 @@ func printDuplicate(s *session, message proto.Message, kind duplicateKind, write
 	})
 }
 
+// reportUnreadState takes the error of reading the state after a repeated write. A token that may write but not read
+// gets only the notice, because the write's first result may be outdated.
+func reportUnreadState(s *session, kind duplicateKind, err error) error {
+	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		return err
+	}
+	return printResult(s.command, map[string]bool{"duplicate": true, "resent": kind == possibleDuplicate}, func(writer io.Writer) {
+		fmt.Fprintln(writer, kind.getNotice(), "The token may not read the present state.")
+	})
+}
+
 func readPresentAccount(s *session, earlier *pb.Account) (*pb.Account, error) {
 	return s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: earlier.Ledger, Participant: earlier.Participant})
 }
@@ -73,7 +84,7 @@ func printFundsResult(s *session, result *pb.WriteResult, kind duplicateKind) er
 	}
 	account, err := readPresentAccount(s, result.Account)
 	if err != nil {
-		return err
+		return reportUnreadState(s, kind, err)
 	}
 	return printDuplicate(s, account, kind, func(writer io.Writer) { accountTable.writeRows(s, writer, account) })
 }
@@ -94,7 +105,7 @@ func printChangeResult(s *session, result *pb.WriteResult, kind duplicateKind) e
 			})
 		}
 		if client.GetError(err).Code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
-			return err
+			return reportUnreadState(s, kind, err)
 		}
 		// The first result is outdated, and its obligation has expired.
 		result.Obligation, result.ObligationState = nil, pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED
@@ -112,7 +123,7 @@ func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantRespon
 	for index, account := range response.Accounts {
 		if kind != notDuplicate && slices.Contains(response.DuplicateLedgers, account.Ledger) {
 			if response.Accounts[index], err = readPresentAccount(s, account); err != nil {
-				return err
+				return reportUnreadState(s, kind, err)
 			}
 		}
 	}
