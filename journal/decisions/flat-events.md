@@ -20,7 +20,8 @@ The price is that query for each batch with a payment. A ledger that does not an
 An ID is the ledger, the cursor, the event's index among the member's in that entry, and the record's index within the event. A count of flat records would shift when a release adds a type.
 History returns a large entry in pages with partial cursors, so the index starts at the count that the previous cursor holds. Cursors jump after a restore, so no ID is used twice.
 
-Flat records can exceed a message where their events did not. Such parts repeat the previous cursor instead of getting partial cursors of their own: delivery is at least once anyway.
+Flat records can exceed a message where their events did not. Such parts first repeated the previous cursor, which [stopped slow consumers](../bugs/clients/large-entry.md).
+The ID has since got [a digest of the member](../bugs/clients/shared-event-ids.md).
 
 The first test found that the live path sent an event of one member twice, because its record names that member as both parties. History sent it once.
 

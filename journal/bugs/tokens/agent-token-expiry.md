@@ -8,6 +8,6 @@
 
 **Fix.** The agent signs a token that is renewable for 366 days, like a participant's. It saves no renewal, because a restart signs a new token.
 
-**Left.** Other commands that run until they are interrupted, such as `account watch`, renew no token.
+The `watch` commands [followed later](../clients/commands.md).
 
 **Test.** `TestAgentWithoutAConfiguredTokenCanRenewItsToken`.
