@@ -67,7 +67,7 @@ func (s *Shard) Execute(caller machine.Role, request *pb.CoordinatorRequest) *pb
 
 // Query answers a query, also while the shard is down.
 func (s *Shard) Query(query *pb.CoordinatorQuery) *pb.CoordinatorQueryResult {
-	return decodeMessage[pb.CoordinatorQueryResult](s.cluster.world, s.runQuery(pb.Encode(query)))
+	return s.cluster.world.decodeShardResult(s.runQuery(pb.Encode(query)))
 }
 
 // GetCycle returns what the shard reports about a submission.

@@ -173,7 +173,16 @@ func (g *gateway) QueryShard(
 	if response == nil {
 		return nil
 	}
-	return decodeMessage[pb.CoordinatorQueryResult](g.world, response)
+	return g.world.decodeShardResult(response)
+}
+
+// decodeShardResult adds shardLossMS, which the simulated shard's entries lack.
+func (w *world) decodeShardResult(response []byte) *pb.CoordinatorQueryResult {
+	result := decodeMessage[pb.CoordinatorQueryResult](w, response)
+	if bound := result.SettlementBound; bound != nil {
+		bound.LossAcceptedBeforeMs = max(bound.LossAcceptedBeforeMs, w.shardLossMS)
+	}
+	return result
 }
 
 func (g *gateway) ExecuteOnLedger(

@@ -60,7 +60,7 @@ type state struct {
 type applyContext struct {
 	entry   *machine.Entry
 	history machine.History
-	// lossAcceptedBeforeMS and version are those of the latest entry. Only the Driver uses them.
+	// lossAcceptedBeforeMS and version are those of the latest entry. No rule uses them.
 	lossAcceptedBeforeMS int64
 	version              uint8
 	// events and notices are the entry's records under construction.

@@ -81,9 +81,10 @@ func (m *Machine) prepareUnfinishedQuery(query *pb.CoordinatorStatusQuery) query
 	}
 }
 
-// prepareSettlementBoundQuery returns nil if a finished cycle with a claim may be PARTIAL.
+// prepareSettlementBoundQuery returns nil if a finished cycle with a claim may be PARTIAL, and before the first entry
+// since a start, which has the time of any accepted loss.
 func (m *Machine) prepareSettlementBoundQuery() queryStep {
-	if m.outcomeCounts[pb.CycleStatus_CYCLE_STATUS_PARTIAL][reasonNone] > 0 {
+	if m.outcomeCounts[pb.CycleStatus_CYCLE_STATUS_PARTIAL][reasonNone] > 0 || m.version == 0 {
 		return nil
 	}
 	records := m.records.captureView()

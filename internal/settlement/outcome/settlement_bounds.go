@@ -39,6 +39,8 @@ func (t *Tracker) readSettlementBound(ctx context.Context) {
 	if bound == nil {
 		return
 	}
+	// A shard has no count before its first policy.
+	bound.ShardCount = max(bound.ShardCount, uint32(len(t.shards)))
 	t.bounds.mutex.Lock()
 	defer t.bounds.mutex.Unlock()
 	if t.bounds.byShard == nil {

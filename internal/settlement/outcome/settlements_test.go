@@ -209,3 +209,15 @@ func TestKnownIssueLatestSettlementIsReadWithoutItsShardAndOneLedger(t *testing.
 	status := newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle").GetStatus()
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_UNSPECIFIED", compareAnswers(settled.String(), status.String()))
 }
+
+func TestSettlementBoundCoversNoCycleThatTheShardHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	rollBack := cluster.Shard.SaveState()
+	claimOnLedger1(t, cluster, false)
+	rollBack()
+	cluster.Shard.Restart()
+	g := newGateway(t, cluster)
+	g.readBoundAndLoseLedger2()
+	requireNoStatus(t, g.lookUpCycle("cycle"))
+}

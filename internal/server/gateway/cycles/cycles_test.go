@@ -3,11 +3,15 @@ package cycles_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -58,4 +62,35 @@ func TestFinishedCycleIsKeptUntilItsDayIsClosed(t *testing.T) {
 	// The last closed day is retained for the audit.
 	f.CloseDay(t, "2020-01-03", false)
 	waitForExpiry(f, t, "open-day")
+}
+
+// The restarted gateway has no settlement bound.
+func TestSettledCycleIsAwaitedWithoutItsShardAndOneLedger(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, append([]string{"ledger_count=2", "gateway_count=1"}, apitest.SingleProcessGroups...)...)
+	ctx, request := apitest.NewTestContext(t), &pb.GetCycleRequest{SubmissionId: "cycle"}
+	f.SubmitAndExpect(t, f.PrepareCycle(t, "cycle", 10, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	_, resumeShard := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "coordinator"})
+	defer resumeShard()
+	_, resumeLedger := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "ledger/2"})
+	f.KillNodes("gateway")()
+	api := f.NewClientWithoutRetries(t)
+	clustertest.WaitUntil(t, func() error {
+		cycle, err := api.GetCycle(ctx, request)
+		if err == nil {
+			t.Fatalf("cycle={%v}, expected UNAVAILABLE", cycle)
+		}
+		if rejection := client.GetError(err); !rejection.Retryable || !strings.Contains(rejection.Message, "ledgers=[2]") {
+			return err
+		}
+		return nil
+	})
+	// The watch reads the cycle at least once while the ledger is paused.
+	defer time.AfterFunc(3*time.Second, resumeLedger).Stop()
+	stream, err := api.WatchCycle(ctx, request)
+	require.NoError(t, err)
+	defer func() { _ = stream.Close() }()
+	if !stream.Receive() || stream.Msg().Status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Errorf("the watch has cycle={%v} and error=%v first, expected SETTLED", stream.Msg(), stream.Err())
+	}
 }
