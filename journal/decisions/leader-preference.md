@@ -33,6 +33,9 @@ In one run on busy cores, a ledger also settled nothing for 2.2 s before its lea
 
 The SDK has since learnt to leave a starved gateway, and the scenario's p99 recovers. It still fails its limit of 2 s for a ledger's gap: 2.06 s on an idle machine at 02f7a50f (seed 558800), and 2.9 and 3.5 s on a busy one.
 
+A transfer after three rounds instead of five, if the delay exceeds the other's double by 100 ms, was tried and not kept. At 2,000 cycles/s on four cores of an overloaded machine, alternating runs had
+gaps of 2.9, 2.2 and 2.3 s with it, and 2.2, 2.5 and 5.4 s without. With it, each gap ended 2 to 4 s after the fault's start, so no transfer that needs a few rounds prevents it.
+
 ## The gap after a site's loss
 
 | Cause | Change |
