@@ -59,7 +59,7 @@ const (
 	ActionKind_ACTION_KIND_RETIRE             ActionKind = 24
 	ActionKind_ACTION_KIND_CONFIRM_WITHDRAWAL ActionKind = 25
 	ActionKind_ACTION_KIND_VOID_WITHDRAWAL    ActionKind = 26
-	// These concern the whole ledger. Their details describe the write that awaits, or has had, a second operator.
+	// These describe the write that awaits, or has had, a second operator. No participant sees them.
 	ActionKind_ACTION_KIND_REQUEST_APPROVAL       ActionKind = 27
 	ActionKind_ACTION_KIND_APPROVE                ActionKind = 28
 	ActionKind_ACTION_KIND_REJECT                 ActionKind = 29
@@ -70,6 +70,8 @@ const (
 	ActionKind_ACTION_KIND_TRADE ActionKind = 50
 	// Requests a participant's move, whatever its outcome. It has ledger 0, and its fields in the details.
 	ActionKind_ACTION_KIND_MOVE ActionKind = 51
+	// Starts a fault through InjectFault. It has ledger 0, and its fields in the details.
+	ActionKind_ACTION_KIND_INJECT_FAULT ActionKind = 60
 )
 
 // Enum value maps for ActionKind.
@@ -110,6 +112,7 @@ var (
 		40: "ACTION_KIND_CONFIRM",
 		50: "ACTION_KIND_TRADE",
 		51: "ACTION_KIND_MOVE",
+		60: "ACTION_KIND_INJECT_FAULT",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":            0,
@@ -147,6 +150,7 @@ var (
 		"ACTION_KIND_CONFIRM":                40,
 		"ACTION_KIND_TRADE":                  50,
 		"ACTION_KIND_MOVE":                   51,
+		"ACTION_KIND_INJECT_FAULT":           60,
 	}
 )
 
@@ -557,10 +561,12 @@ func (x *ListOperatorActionsResponse) GetUnreachableShards() []uint32 {
 type OperatorActionsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ledger, page_token and allow_partial are not used.
-	Filter        *ListOperatorActionsRequest `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
-	PageToken     []byte                      `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Filter    *ListOperatorActionsRequest `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	PageToken []byte                      `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// A filter with a participant also selects the approvals that name it. No participant may see those.
+	IncludesApprovals bool `protobuf:"varint,3,opt,name=includes_approvals,json=includesApprovals,proto3" json:"includes_approvals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OperatorActionsQuery) Reset() {
@@ -607,6 +613,13 @@ func (x *OperatorActionsQuery) GetPageToken() []byte {
 	return nil
 }
 
+func (x *OperatorActionsQuery) GetIncludesApprovals() bool {
+	if x != nil {
+		return x.IncludesApprovals
+	}
+	return false
+}
+
 var File_cervane_v1_actions_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_actions_proto_rawDesc = "" +
@@ -648,11 +661,12 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\aactions\x18\x01 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
 	"\x13unreachable_ledgers\x18\x03 \x03(\rR\x12unreachableLedgers\x12-\n" +
-	"\x12unreachable_shards\x18\x04 \x03(\rR\x11unreachableShards\"u\n" +
+	"\x12unreachable_shards\x18\x04 \x03(\rR\x11unreachableShards\"\xa4\x01\n" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xb7\a\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12-\n" +
+	"\x12includes_approvals\x18\x03 \x01(\bR\x11includesApprovals*\xd5\a\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -690,7 +704,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x16ACTION_KIND_BIND_VAULT\x10\x1f\x12\x17\n" +
 	"\x13ACTION_KIND_CONFIRM\x10(\x12\x15\n" +
 	"\x11ACTION_KIND_TRADE\x102\x12\x14\n" +
-	"\x10ACTION_KIND_MOVE\x103B\x9e\x01\n" +
+	"\x10ACTION_KIND_MOVE\x103\x12\x1c\n" +
+	"\x18ACTION_KIND_INJECT_FAULT\x10<B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

@@ -4199,7 +4199,9 @@ type Identity struct {
 	// A participant's token is valid only in this epoch of its member. Each revocation of the member begins the next one.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Those of "read", "post", "funds" and "admin" that the token has.
-	Permissions   []string `protobuf:"bytes,7,rep,name=permissions,proto3" json:"permissions,omitempty"`
+	Permissions []string `protobuf:"bytes,7,rep,name=permissions,proto3" json:"permissions,omitempty"`
+	// True if another token has issued this one, which therefore cannot approve a write.
+	IsDelegated   bool `protobuf:"varint,20,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4281,6 +4283,13 @@ func (x *Identity) GetPermissions() []string {
 		return x.Permissions
 	}
 	return nil
+}
+
+func (x *Identity) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
 }
 
 type GetNetworkRequest struct {
@@ -6896,7 +6905,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\f \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\r \x01(\tR\tclusterId\"\x14\n" +
-	"\x12GetIdentityRequest\"\xf4\x01\n" +
+	"\x12GetIdentityRequest\"\x97\x02\n" +
 	"\bIdentity\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
@@ -6904,7 +6913,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12,\n" +
 	"\x12renewable_until_ms\x18\x05 \x01(\x03R\x10renewableUntilMs\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12 \n" +
-	"\vpermissions\x18\a \x03(\tR\vpermissions\"\x13\n" +
+	"\vpermissions\x18\a \x03(\tR\vpermissions\x12!\n" +
+	"\fis_delegated\x18\x14 \x01(\bR\visDelegated\"\x13\n" +
 	"\x11GetNetworkRequest\"\x96\x01\n" +
 	"\x11LedgerDescription\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1a\n" +
