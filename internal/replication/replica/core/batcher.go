@@ -18,8 +18,8 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// maxProposalWait bounds how long sealed batches wait to share a Raft round.
 	maxProposalWait = 100 * time.Millisecond
-	// A lag extends the batch window to at most lag / lagPerBatchWindow.
-	lagPerBatchWindow = 3
+	// A lag below minMergingLag is usual on a busy machine, and a longer batch window would only add to it.
+	minMergingLag = 100 * time.Millisecond
 	// A batch that has reached maxBatchBytes takes no further command.
 	maxBatchBytes = 1 << 20
 
@@ -130,7 +130,7 @@ func (c *Core) getBatchWindow() time.Duration {
 	if len(c.batcher.released) == 0 {
 		return c.config.BatchWindow
 	}
-	return max(c.config.BatchWindow, min(2*c.batcher.costs.entryOverhead, c.getLag()/lagPerBatchWindow, idleInterval))
+	return max(c.config.BatchWindow, min(2*c.batcher.costs.entryOverhead, (c.getLag()-minMergingLag)/2, idleInterval))
 }
 
 // getOpenBatch returns the batch for a command that arrives now.
