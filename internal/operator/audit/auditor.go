@@ -107,6 +107,13 @@ func (a *Auditor) ObserveLedgerCount(ledgerCount int) {
 	}
 }
 
+// ObserveFirstVersion8Cursor leaves the entries of ledger before cursor out of the checks of rules that they did not have.
+func (a *Auditor) ObserveFirstVersion8Cursor(ledger uint32, cursor uint64) {
+	if ledgers := a.listLedgers(); int(ledger) <= len(ledgers) {
+		ledgers[ledger-1].firstVersion8Cursor.Store(cursor)
+	}
+}
+
 func (a *Auditor) listLedgers() []*ledgerAudit {
 	return a.ledgers[:a.ledgerCount.Load()]
 }

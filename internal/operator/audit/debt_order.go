@@ -81,7 +81,7 @@ func (l *ledgerAudit) checkDebtOrder() {
 			// In a truncated history, a creditor's suspension may not have been read.
 			isPayable := paid.creditor == urgent.creditor ||
 				paid.creditor == 0 && !l.isTruncated() && l.order.suspensionCursors[urgent.creditor] < l.cursor
-			if isPayable && cursor < l.cursor && !urgent.isHeld && urgent.dueAtMS <= paid.releasedUntilMS &&
+			if isPayable && l.followsVersion8() && cursor < l.cursor && !urgent.isHeld && urgent.dueAtMS <= paid.releasedUntilMS &&
 				urgent.amount > urgent.pending+urgent.settled {
 				l.addViolation(checkDebt, "id=%q is paid before its debtor's urgent debt, which has been payable since cursor=%d", id, cursor)
 				break

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -20,6 +21,8 @@ type ledgerAudit struct {
 	mutex sync.Mutex
 	// cursor is that of the last non-empty batch.
 	cursor uint64
+	// firstVersion8Cursor is that of pb.LedgerStatus, or 0 if every entry must follow those rules.
+	firstVersion8Cursor atomic.Uint64
 	// skippedCursor is the end of the history that is not read, or 0.
 	skippedCursor uint64
 	timeMS        int64

@@ -101,9 +101,13 @@ func (l *ledgerAudit) checkIntradayPayment(state obligation, reported *pb.Obliga
 	l.addViolation(checkDebt, "id=%q of debtor=%q has an intraday payment, but %s", reported.Id, reported.Debtor, problem)
 }
 
+// followsVersion8 reports whether the current entry ranks urgent debts first, records every missed deadline, and keeps
+// the value date of a disputed debt.
+func (l *ledgerAudit) followsVersion8() bool { return l.cursor >= l.firstVersion8Cursor.Load() }
+
 // checkDeadlineRecorded takes the state of an obligation before a payment or another change.
 func (l *ledgerAudit) checkDeadlineRecorded(state obligation, debtor, id string) {
-	if state.deadlineMS != 0 && state.deadlineMS < l.timeMS && !state.cancelled {
+	if state.deadlineMS != 0 && state.deadlineMS < l.timeMS && !state.cancelled && l.followsVersion8() {
 		l.addViolation(checkDebt, "id=%q of debtor=%q changes after deadline_ms=%d without a DEADLINE_MISSED event", id, debtor, state.deadlineMS)
 	}
 }
@@ -118,7 +122,7 @@ func (l *ledgerAudit) checkAgreedTerms(state obligation, event *pb.ObligationEve
 	var problem string
 	switch {
 	case event.Action == pb.ObligationAction_OBLIGATION_ACTION_AMENDED && reported.GetHeldByCreditor() && event.Operator == "" &&
-		state.hasTerms && (reported.Amount < state.amount || parseDateNumber(reported.ValueDate) > state.valueDate):
+		state.hasTerms && (reported.Amount < state.amount || parseDateNumber(reported.ValueDate) > state.valueDate && l.followsVersion8()):
 		problem = "is lowered or postponed by its debtor while its creditor holds it"
 	case event.Action == pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED && l.timeMS <= reported.GetDeadlineMs():
 		problem = "misses a deadline that has not passed"

@@ -102,6 +102,21 @@ func TestLateChangeFollowsMissedDeadline(t *testing.T) {
 	}
 }
 
+func TestEntriesOfVersion7NeedNoMissedDeadline(t *testing.T) {
+	t.Parallel()
+	h := newTestHistory()
+	h.addPost(1, "alice", "x", "bob", testAmount)
+	h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.DeadlineMs = 1 })
+	h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, func(debt *pb.Obligation) { debt.Amount++ })
+	for firstCursor, expectedCount := range map[uint64]int{1: 1, 1 << 40: 0} {
+		auditor := New(h.config)
+		auditor.ObserveFirstVersion8Cursor(1, firstCursor)
+		if h.feedConcurrently(auditor); int(auditor.GetViolationCount()) != expectedCount {
+			t.Errorf("first_version8_cursor=%d gives violation_count=%d, expected %d", firstCursor, auditor.GetViolationCount(), expectedCount)
+		}
+	}
+}
+
 func TestRoutineDebtIsNotPaidBeforeUrgentOne(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

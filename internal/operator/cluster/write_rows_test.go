@@ -281,17 +281,19 @@ var exemptKinds = map[string][]string{
 	"it needs two ledgers; the tests of gateway/moves, gateway/trades and the ledger repeat it": {
 		"MoveFunds", "PostTrade", "CancelTrade", "Write.post_trade", "Write.cancel_trade",
 		"LedgerCommand.post_trade", "LedgerCommand.cancel_trade", "LedgerCommand.lease_job", "LedgerCommand.note_retirement",
+		"LedgerCommand.hold_provider",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
 	"only the logs of earlier releases have it":                                     {"LedgerCommand.reapplication"},
 	"a threshold would stop the other rows; the CLI's approval.txtar repeats them across a restart": {
 		"SetApprovalThreshold", "Write.set_approval_threshold", "LedgerCommand.set_approval_threshold",
-		"DecideApproval", "Write.decide_approval", "LedgerCommand.decide_approval",
+		"DecideApproval", "Write.decide_approval", "LedgerCommand.decide_approval", "LedgerCommand.needs_approval",
 	},
 	"a vault would stop the other rows; the tests of the module evm repeat them under faults": {
 		"BindVault", "AttestEvents", "LedgerCommand.bind_vault", "LedgerCommand.attest",
 	},
+	"it only selects the ledgers of a control; the CLI's tests of imports repeat it": {"ConfigureParticipantRequest.excluded_ledgers"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

@@ -19,7 +19,7 @@ import (
 type Session interface {
 	// AdmitWrites returns nil if the call may send its next writes. Otherwise they must have no effect.
 	AdmitWrites(ctx context.Context) *pb.Error
-	// AdmitChanges is the stricter AdmitWrites of the writes that can spend funds or change a debt. It fails while a partition
+	// AdmitChanges is the stricter AdmitWrites of the writes that can move funds, or post or change a debt. It fails while a partition
 	// may hide a revocation from the gateway.
 	AdmitChanges(ctx context.Context) *pb.Error
 	// RecheckRecord returns nil if the call may get the record with cursor that ledger has streamed.

@@ -169,6 +169,23 @@ func TestNextValueDateWaitsForCloseAtMidnight(t *testing.T) {
 	}
 }
 
+func TestTradeOfTheNextValueDateWaitsForCloseAtMidnight(t *testing.T) {
+	f := newFixture(t)
+	f.scheduleMidnightClose()
+	terms := `id: "fx" value_date: "` + swap.FormatDate(monday+1) + `" pay_amount: 1 receive_amount: 1`
+	f.applyText(1, `post_trade {party: "alice" counterparty: "bob" pay_ledger: 1 receive_ledger: 2 `+terms+`}`,
+		`post_trade {party: "bob" counterparty: "alice" pay_ledger: 2 receive_ledger: 1 `+terms+`}`)
+	f.runUntil(startTimeMS + swap.DayMS)
+	for _, expectedCount := range []int{0, 1} {
+		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: &pb.TradesQuery{ReadyBeforeMs: f.timeMS}}}
+		if result, err := f.QueryLedger(t.Context(), 1, query); len(result.GetTrades()) != expectedCount {
+			t.Fatalf("ready trades=%v and error=%v, expected %d", result.GetTrades(), err, expectedCount)
+		}
+		f.advanceCloses()
+		f.runUntil(f.timeMS + 1000)
+	}
+}
+
 func TestNextValueDateStartsIfScheduledCloseDoesNotBegin(t *testing.T) {
 	f := newFixture(t)
 	f.scheduleMidnightClose()

@@ -77,12 +77,12 @@ func (d *Driver) isRefundFinal(c *cycle, open wire.LegSet) bool {
 func (d *Driver) selectRevealLegs(c *cycle) wire.LegSet {
 	lastLeg := wire.SelectLeg(int(c.record.Terms.HopCount) - 1)
 	switch {
-	// The ledger of leg 0 reports a trade as SETTLED at its claim, which must therefore follow the other.
-	case !c.record.Terms.RefundGuard || c.record.IsTrade:
+	case !c.record.Terms.RefundGuard:
 		return lastLeg
 	case (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0:
 		return c.allLegs
-	case d.config.IsRevealSerial:
+	// The ledger of leg 0 reports a trade as SETTLED at its claim, which should therefore follow the other.
+	case d.config.IsRevealSerial || c.record.IsTrade:
 		return lastLeg
 	case len(d.cycles) <= maxFullRevealCycleCount:
 		return c.allLegs

@@ -12,7 +12,7 @@ func TestSelectRevealLegs(t *testing.T) {
 	delaysMS := []int64{20, 100, 240, 250}
 	testCases := []struct {
 		name                        string
-		lacksGuard                  bool
+		lacksGuard, isTrade         bool
 		isSerial, isLastUnavailable bool
 		cycleCount                  int
 		expectedLegs                wire.LegSet
@@ -22,6 +22,8 @@ func TestSelectRevealLegs(t *testing.T) {
 		{name: "unguarded with the last ledger unavailable", lacksGuard: true, isLastUnavailable: true, expectedLegs: 0b1000},
 		{name: "serial", isSerial: true, cycleCount: 1, expectedLegs: 0b1000},
 		{name: "serial with the last ledger unavailable", isSerial: true, isLastUnavailable: true, expectedLegs: 0b1111},
+		{name: "trade", isTrade: true, cycleCount: 1, expectedLegs: 0b1000},
+		{name: "trade with the last ledger unavailable", isTrade: true, isLastUnavailable: true, expectedLegs: 0b1111},
 		{name: "busy", cycleCount: busyCount, expectedLegs: 0b1011},
 		{name: "busy with the last ledger unavailable", cycleCount: busyCount, isLastUnavailable: true, expectedLegs: 0b1111},
 	}
@@ -33,6 +35,7 @@ func TestSelectRevealLegs(t *testing.T) {
 		d.links[1].health.isUnavailable = testCase.isLastUnavailable
 		revealed := &cycle{allLegs: 0b1111}
 		revealed.record.Terms.HopCount, revealed.record.Terms.RefundGuard = 4, !testCase.lacksGuard
+		revealed.record.IsTrade = testCase.isTrade
 		copy(revealed.record.Terms.Ledgers[:], []uint8{4, 3, 2, 1})
 		if legs := d.selectRevealLegs(revealed); legs != testCase.expectedLegs {
 			t.Errorf("%s: legs=%04b, expected %04b", testCase.name, legs, testCase.expectedLegs)

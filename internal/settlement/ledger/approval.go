@@ -42,7 +42,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	l.adoptPendingID(command.GetTransfer())
 	defer func() {
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
-			undecided.addWrite(command, result)
+			l.addUndecidedWrite(undecided, command)
 		}
 	}()
 	approval, isOvertaking := l.describeLargeWrite(command), undecided.isOvertakenBy(command)

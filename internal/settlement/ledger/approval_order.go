@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -10,7 +12,8 @@ type writeSubject struct{ participant, counterparty, id string }
 
 // undecidedWrites has what the writes of an ordered batch that await an approval will change. A later write that depends on
 // one of them must not overtake it, while the others apply, so that one large item does not stop a batch.
-type undecidedWrites map[writeSubject]bool
+// The value is the creditor of a debt whose post is among them.
+type undecidedWrites map[writeSubject]string
 
 // getWriteSubjects returns what the result of command depends on, and what else it changes. Either may be zero.
 func getWriteSubjects(command *pb.LedgerCommand) (read [2]writeSubject, credited writeSubject) {
@@ -45,23 +48,26 @@ func getWriteSubjects(command *pb.LedgerCommand) (read [2]writeSubject, credited
 	return read, credited
 }
 
-// addWrite takes a command that has not applied, and its result. It does nothing if u is nil.
-func (u undecidedWrites) addWrite(command *pb.LedgerCommand, result *pb.LedgerResult) {
+// addUndecidedWrite takes a command that has not applied. It does nothing if u is nil.
+func (l *Ledger) addUndecidedWrite(u undecidedWrites, command *pb.LedgerCommand) {
 	if u == nil {
 		return
 	}
 	read, credited := getWriteSubjects(command)
-	if command.GetPayObligation() != nil {
-		credited.participant = result.Approval.GetCounterparty()
+	if payment := command.GetPayObligation(); payment != nil {
+		debt, _ := l.findObligation(payment.Debtor, payment.Id)
+		credited.participant = cmp.Or(debt.GetCreditor(), u[read[0]])
 	}
 	for _, subject := range [...]writeSubject{read[0], read[1], credited} {
 		if subject.participant != "" && subject.participant != swap.Issuer {
-			u[subject] = true
+			u[subject] = cmp.Or(u[subject], command.GetPost().GetCreditor())
 		}
 	}
 }
 
 func (u undecidedWrites) isOvertakenBy(command *pb.LedgerCommand) bool {
 	read, _ := getWriteSubjects(command)
-	return u[read[0]] || u[read[1]]
+	_, hasFirst := u[read[0]]
+	_, hasSecond := u[read[1]]
+	return hasFirst || hasSecond
 }

@@ -23,7 +23,9 @@ func (l *Ledger) getApprovalID(command *pb.LedgerCommand) string {
 	case trade != nil:
 		owner, requestID = trade.Party, trade.Counterparty+"\x00\x00"+trade.Id
 		// A rejection uses up only these terms, so others must not get the ID that a second operator has reviewed.
-		if built, err := swap.BuildTrade(trade); err == nil && l.version >= machine.VersionGuardTable {
+		// A post that was stored under an earlier version keeps its ID.
+		isStored := l.approvals.FindItem(formatApprovalID(owner, requestID)) != nil
+		if built, err := swap.BuildTrade(trade); err == nil && l.version >= machine.VersionGuardTable && !isStored {
 			requestID = fmt.Sprint(requestID, "\x00", computeTradeDigest(built))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -202,6 +203,21 @@ func newMatchedFixture(t *testing.T) *fixture {
 	f.requireAccepted(buildTradePost("alice"))
 	f.requireAccepted(buildTradePost("bob"))
 	return f
+}
+
+// A shard sends the secret to the ledger that keeps a trade first only while the other ledger is unavailable.
+func TestKnownIssueTradeIsSettledOnlyAfterAnUnavailableLedgerHasPaid(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(buildTradePost("alice"))
+	f.requireAccepted(buildTradePost("bob"))
+	f.expectReason(buildSlices("all", 0, 3, 100, 31), unrefused)
+	f.requireAccepted(buildClaim("all"))
+	var err error
+	if trade := f.requireAccepted(buildTradePost("bob")).Trade; trade.Second.Paid != 0 {
+		err = fmt.Errorf("the second side has paid=%d without a claim on its ledger", trade.Second.Paid)
+	}
+	knownissue.ExpectFailure(t, "without a claim", err)
 }
 
 func TestTradeGrantsOnlyItsNextAgreedSlices(t *testing.T) {

@@ -194,6 +194,37 @@ func TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval(t *testing.T) {
 	}
 }
 
+func TestBatchDoesNotOvertakeAPaymentThatWaitsBehindAnApproval(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	olga := f.asOperator("olga")
+	olga.expectWrite(buildThreshold(100), codeSuccess)
+	batch := wire.StartClientWrites(nil, wire.BatchHeader{IsOrdered: true}, olga.actor)
+	for _, text := range []string{
+		`transfer {request_id: "in" payer: "$issuer" payee: "alice" amount: 500}`, `pay_obligation {request_id: "pay" debtor: "alice" id: "x" amount: 9}`,
+		`transfer {request_id: "out" payer: "bob" payee: "$issuer" amount: 9}`,
+	} {
+		batch = wire.AppendLedgerCommand(batch, parseCommand(t, text))
+	}
+	response := &pb.LedgerResponse{}
+	f.decodeMessage(f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: batch})[0], response)
+	if last := response.Results[2]; last.Error.GetCode() != codeApprovalPending {
+		t.Errorf("the creditor's withdrawal has result={%v}, expected %s", last, codeApprovalPending)
+	}
+}
+
+func TestTradeKeepsItsApprovalAcrossTheUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixtureInVersion(t, machine.VersionGuardTable-1)
+	olga := f.asOperator("olga")
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	first := olga.expectWrite(parseCommand(t, tradeText), codeApprovalPending).Approval
+	f.version = machine.VersionGuardTable
+	if repeated := olga.expectWrite(parseCommand(t, tradeText), codeApprovalPending).Approval; repeated.Id != first.Id {
+		t.Errorf("the repetition has approval={%v}, expected {%v}", repeated, first)
+	}
+}
+
 func TestTradeWithOtherTermsGetsAnotherApprovalID(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

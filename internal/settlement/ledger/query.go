@@ -152,6 +152,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		PaymentsSuspended:         l.paymentsSuspended,
 		AwaitsCompletion:          l.awaitsCompletion,
 		RetiredAtMs:               l.retiredAtMS,
+		FirstVersion8Cursor:       l.firstQualifiedIDCursor,
 		PendingWithdrawalCount:    uint64(l.withdrawals.GetCount()),
 		PendingWithdrawalTotal:    l.withdrawals.total,
 		PendingApprovalCount:      uint64(l.approvals.GetCount()),

@@ -37,7 +37,7 @@ func (l *Ledger) checkTradeLeg(state *swaps.Swap, target *swaps.Leg, purpose *pb
 		return noRefusal
 	}
 	switch trade := l.cashLegs.trades.FindTrade(l.getLegTradeKey(target, purpose)); {
-	case !isTradeReady(trade, l.timeMS),
+	case !isTradeReady(trade, l.getReleaseTimeMS()),
 		trade.First.Payer != l.accounts.GetName(target.Payer),
 		trade.Second.Ledger != uint32(slices.Max(state.GetLedgers())),
 		purpose.FromSlice != trade.SettledSliceCount || purpose.ToSlice > trade.SliceCount,
@@ -115,7 +115,7 @@ func (l *Ledger) readTrades(query *pb.TradesQuery, result *pb.LedgerQueryResult)
 	if _, err := decodePageToken(query.PageToken, &firstSequence); err != nil {
 		return nil, err
 	}
-	view, timeMS := l.cashLegs.trades.CaptureView(), l.timeMS
+	view, timeMS := l.cashLegs.trades.CaptureView(), l.getReleaseTimeMS()
 	isMatch := func(trade *pb.Trade) bool {
 		return (query.Participant == "" || query.Participant == trade.First.Payer || query.Participant == trade.Second.Payer) &&
 			trade.State == cmp.Or(query.State, trade.State) && trade.Second.Ledger == cmp.Or(query.SecondLedger, trade.Second.Ledger) &&

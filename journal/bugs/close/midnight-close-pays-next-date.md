@@ -13,3 +13,5 @@ A paying close that an operator begins before midnight has the same effect.
 A debt that a member changes during the wait, or that a submitted cycle names, is due at once. The audit cannot tell such a payment from that of a date which is closed late.
 
 **Tests.** `TestNextValueDateWaitsForCloseAtMidnight`, `TestDebtPostedAfterMidnightJoinsNoCycleBeforeTheCutOff` and `TestNextValueDateStartsIfScheduledCloseDoesNotBegin`.
+
+**Trades.** A test of the fix found that a matched trade of the next value date still took those funds. It now waits for the cut-off too: `TestTradeOfTheNextValueDateWaitsForCloseAtMidnight`.

@@ -10,3 +10,6 @@
 batch was simpler, but a batch with ten large deposits would then need ten rounds of approvals.
 
 **Test.** `TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval`.
+
+**Gaps that a test of the fix found.** A payment that only waited behind a pending write did not hold back its creditor's later items. A post that named the payee of a pending deposit got a final
+`NOT_FOUND`, because that name is no member yet. `TestBatchDoesNotOvertakeAPaymentThatWaitsBehindAnApproval`, `TestBatchWaitsForTheMemberThatAnApprovalAdds`.

@@ -9,3 +9,5 @@
 **Fix.** The approval's ID covers the terms.
 
 **Test.** `TestTradeWithOtherTermsGetsAnotherApprovalID`.
+
+A test of the fix found that a post which was pending at `finish-upgrade` then got a second approval. It keeps its first ID: `TestTradeKeepsItsApprovalAcrossTheUpgrade`.

@@ -11,6 +11,9 @@ The rotation alone was tried first, and changed nothing, because of the [paralle
 
 **Cost.** The two claims commit in sequence. `bench trades --rate 200 --duration 10s --participants 2000 --set replica_count=1` on 4 shared cores, three alternating runs each:
 p50 552-564 ms before and 646-660 ms after, p99 788-800 ms before and 1,020-1,034 ms after. That misses the target of 1 s, because a pair of the slowest ledgers now needs four commit delays of about 250 ms.
-A true `SETTLED` on the keeper needs that fourth commit in any design. If the second ledger is down at the reveal, the first side now stays in escrow too.
+A true `SETTLED` on the keeper needs that fourth commit in any design.
+
+**Still open.** The first fix waited for an unavailable second ledger, and an independent test found the first side's escrow overdue for that whole outage. The bound on escrows comes first,
+so the shard then reveals on the keeper, which reports `SETTLED` early. A full fix needs the keeper to learn of the other ledger's claim.
 
 **Tests.** `TestSettledTradeHasPaidItsSecondSide`.

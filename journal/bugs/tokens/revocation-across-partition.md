@@ -6,13 +6,14 @@
 
 **Cause.** A gateway trusted its list of revocations while any ledger answered, and a revocation succeeded on a majority, or for a single token on one ledger. The two sets need not meet.
 
-**Fix.** A write on funds or an existing debt needs an answer from half of the initial ledgers within the last 2.5 s. A revocation that at most half have stored says `is_incomplete`, and the command exits with 1.
+**Fix.** A write on funds or debts needs an answer from half of the initial ledgers within the last 2.5 s. A revocation that at most half have stored says `is_incomplete`, and the command exits with 1.
 
 **Options.** No design keeps both the promise and every write on the far side, which cannot tell a partition from stopped ledgers. A majority for the gateway would stop a cluster of two
-ledgers at one fault, so the gateway needs half and the revocation more than half. Refusing every write would also stop posts, locks and submissions, whose outcomes are promised.
+ledgers at one fault, so the gateway needs half and the revocation more than half. Locks and submissions continue, because their outcomes are promised.
+The first fix also admitted ordinary posts; a second test emptied an account with one, through its intraday payments.
 
-**Cost.** While over half of the initial ledgers are down, deposits, transfers, payments and changes of debts on the others are `UNAVAILABLE`.
+**Cost.** While over half of the initial ledgers are down, posts, deposits, transfers, payments and changes of debts on the others are `UNAVAILABLE`.
 
-**Left.** On the far side the token can still read, post ordinary debts and lock legs, until the partition ends.
+**Left.** On the far side the token can still read and lock legs, until the partition ends.
 
 **Test.** `TestGatewayThatHearsUnderHalfOfTheLedgersMovesNoFunds`.

@@ -6005,8 +6005,10 @@ type LedgerStatus struct {
 	MissedDeadlineCount  uint64 `protobuf:"varint,301,opt,name=missed_deadline_count,json=missedDeadlineCount,proto3" json:"missed_deadline_count,omitempty"`
 	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first entry that follows the rules of state-machine version 8, or 0 for none.
+	FirstVersion8Cursor uint64 `protobuf:"varint,541,opt,name=first_version8_cursor,json=firstVersion8Cursor,proto3" json:"first_version8_cursor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -6273,6 +6275,13 @@ func (x *LedgerStatus) GetMissedDeadlineCount() uint64 {
 func (x *LedgerStatus) GetDayRetentionFromMs() int64 {
 	if x != nil && x.DayRetentionFromMs != nil {
 		return *x.DayRetentionFromMs
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetFirstVersion8Cursor() uint64 {
+	if x != nil {
+		return x.FirstVersion8Cursor
 	}
 	return 0
 }
@@ -7135,7 +7144,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11preview_remainder\x18\xad\x02 \x01(\v2\x1c.cervane.v1.PreviewRemainderR\x10previewRemainder\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
 	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\x12:\n" +
-	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xfd\f\n" +
+	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xb2\r\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -7171,7 +7180,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bvault_id\x18\xfe\x01 \x01(\tR\avaultId\x125\n" +
 	"\x16intraday_payment_count\x18\xac\x02 \x01(\x04R\x14intradayPaymentCount\x123\n" +
 	"\x15missed_deadline_count\x18\xad\x02 \x01(\x04R\x13missedDeadlineCount\x126\n" +
-	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
+	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x123\n" +
+	"\x15first_version8_cursor\x18\x9d\x04 \x01(\x04R\x13firstVersion8Cursor\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +

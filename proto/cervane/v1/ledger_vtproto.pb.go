@@ -5968,6 +5968,13 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstVersion8Cursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVersion8Cursor))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DeferredObligationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredObligationCount))
 		i--
@@ -9258,6 +9265,9 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	}
 	if m.DeferredObligationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredObligationCount))
+	}
+	if m.FirstVersion8Cursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstVersion8Cursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24188,6 +24198,25 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeferredObligationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion8Cursor", wireType)
+			}
+			m.FirstVersion8Cursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVersion8Cursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -108,12 +108,24 @@ func (f *Follower) startStreams() (err error) {
 	if err != nil {
 		return fmt.Errorf("read the network: %w", err)
 	}
+	f.observeUpgrades()
 	f.addStreams(len(f.network.Ledgers), int(f.network.ShardCount))
 	f.growth.startTask(f.followGrowth)
 	if !f.auditor.GetConfig().Detached && f.options.Recording == nil {
 		f.outcomes.startTask(f.pollMissingOutcomes)
 	}
 	return nil
+}
+
+// observeUpgrades tells the auditor which entries precede an upgrade. For a ledger without a status, every check applies.
+func (f *Follower) observeUpgrades() {
+	f.auditor.ObserveLedgerCount(len(f.network.Ledgers))
+	cluster, _ := f.api.GetClusterStatus(f.failure, &pb.GetClusterStatusRequest{})
+	for _, ledger := range cluster.GetLedgers() {
+		if status := ledger.Status; status.GetCursor() != 0 {
+			f.auditor.ObserveFirstVersion8Cursor(status.Ledger, cmp.Or(status.FirstVersion8Cursor, math.MaxUint64))
+		}
+	}
 }
 
 // addStreams starts to follow the ledgers and shards, up to the given counts, that have no stream.

@@ -73,6 +73,9 @@ func (s *Service) MoveFunds(ctx context.Context, request *pb.MoveFundsRequest) (
 	if err := s.validateRequest(access.GetCaller(ctx), request); err != nil {
 		return nil, err
 	}
+	if err := access.GetCaller(ctx).Session.AdmitChanges(ctx); err != nil {
+		return nil, err
+	}
 	digest := sha256.Sum256([]byte(request.Participant + "\x00" + request.RequestId))
 	id := fmt.Sprintf("%s%x", swap.MovePrefix, digest[:16])
 	// Any other request with this ID may have a refusal of its own, which only a submission finds.

@@ -33,7 +33,8 @@ func TestGatewayThatHearsUnderHalfOfTheLedgersMovesNoFunds(t *testing.T) {
 		return nil
 	})
 	apitest.ExpectError(t, refusal, apierror.Unavailable)
-	f.ApplyWrites(t, apitest.NewPost(3, "alice", "invoice", "bob", 5))
+	// Intraday payments or a close would pay an ordinary debt.
+	apitest.ExpectError(t, apitest.GetError(alice.PostObligation(ctx, apitest.NewPost(3, "alice", "invoice", "bob", 5).GetPost())), apierror.Unavailable)
 	response, err := f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: leaked.Token})
 	if require.NoError(t, err); !response.IsIncomplete {
 		t.Errorf("response={%v} with one of three ledgers, expected is_incomplete", response)

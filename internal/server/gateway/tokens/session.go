@@ -149,7 +149,7 @@ func (s *session) AdmitWrites(ctx context.Context) *pb.Error {
 func (s *session) AdmitChanges(ctx context.Context) *pb.Error {
 	if !s.replicator.lastHalfAnswer.waitUntilRecent(ctx, time.Now().Add(pollWaitTimeout)) {
 		return explainRecheck(ctx, pb.NewError(apierror.Unavailable, "this gateway hears under half of the first %d ledgers, so the "+
-			"token may be revoked without its knowledge, and it accepts only posts", s.replicator.initialLedgerCount))
+			"token may be revoked without its knowledge", s.replicator.initialLedgerCount))
 	}
 	return access.GetTokenEnd(ctx)
 }

@@ -22,7 +22,7 @@ type approvalFixture struct {
 }
 
 func startApprovalFixture(t *testing.T) *approvalFixture {
-	f := &approvalFixture{Fixture: apitest.StartFixture(t, apitest.SingleProcessGroups...), t: t}
+	f := &approvalFixture{Fixture: apitest.StartFixture(t, "replica_count=1", "finder_count=0", "operator_posts_add_members=false"), t: t}
 	for _, ledger := range []uint32{2, 3} {
 		request := &pb.SetApprovalThresholdRequest{Ledger: ledger, Amount: 100, RequestId: "threshold"}
 		require.NoError(t, apitest.GetError(f.Operator.SetApprovalThreshold(t.Context(), request)))
@@ -75,6 +75,20 @@ func TestOnlyTheApprovalOfADepositAddsItsMember(t *testing.T) {
 	}
 	lookalike := &pb.FundsRequest{Ledger: 2, Participant: "acme", Amount: 500, RequestId: "lookalike"}
 	apitest.ExpectError(t, apitest.GetError(f.Operator.Deposit(ctx, lookalike)), apierror.InvalidArgument, "Acme")
+}
+
+func TestBatchWaitsForTheMemberThatAnApprovalAdds(t *testing.T) {
+	t.Parallel()
+	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)
+	f.AddMembers(t, "bob")
+	writes := []*pb.Write{apitest.NewDeposit(2, "new", "wire", 500), apitest.NewPost(2, "bob", "fee", "new", 5), apitest.NewCancellation(2, "bob", "fee", "cancel")}
+	response, err := f.Operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: writes})
+	require.NoError(t, err)
+	for _, result := range response.Results {
+		apitest.ExpectError(t, result.Error, codeApprovalPending)
+	}
+	f.decideAll(pb.ApprovalApproved)
+	f.ApplyWrites(t, writes...)
 }
 
 func TestVaultWhoseBindingIsPendingBacksNoOtherLedger(t *testing.T) {

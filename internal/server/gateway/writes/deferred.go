@@ -84,13 +84,23 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *itemstream
 	order.explainLookalikes(ctx, p.service.members)
 	// refusals holds, by ledger - 1, the error of each further write of an ordered plan.
 	refusals := make([]*pb.Error, len(p.parts))
+	// awaitedNames has the payees of the earlier deposits that become members at their approval.
+	awaitedNames := map[string]bool{}
 	for _, write := range p.deferred {
+		if transfer := write.command.GetTransfer(); p.isOrdered && transfer != nil && write.command.NeedsApproval && write.rejection == nil {
+			awaitedNames[transfer.Payee] = true
+		} else if refusals[write.ledger-1] == nil && slices.ContainsFunc(write.references[:], func(reference members.Reference) bool {
+			return awaitedNames[reference.Name] && checkMember(reference) != nil
+		}) {
+			refusals[write.ledger-1] = pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
+				"a write of the batch names a member that the approval of an earlier deposit will add, so repeat it after the decision")
+		}
 		err := apierror.GetFirst(refusals[write.ledger-1], write.rejection,
 			write.earlyErrors[0], checkMember(write.references[0]), write.earlyErrors[1], checkMember(write.references[1]))
 		if ctx.Err() != nil {
 			err = pb.NewError(apierror.Unavailable, "the call has ended before the write was sent")
 		}
-		if !err.GetRetryable() {
+		if !err.GetRetryable() && refusals[write.ledger-1] == nil {
 			write.setRejection(shortenRejection(err, len(p.deferred)))
 			p.addCommand(write.index, &write.routedCommand)
 			continue

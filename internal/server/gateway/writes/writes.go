@@ -198,7 +198,7 @@ func (p *writePlan) prepareWrites(writes []*pb.Write) {
 
 func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
 	routed, err := p.service.routeWrite(p.client, write)
-	if err == nil && (write.GetPost() == nil || write.GetPost().Urgent) {
+	if err == nil {
 		err = p.admitChanges()
 	}
 	if err != nil {
