@@ -195,10 +195,11 @@ func TestReplayPrintsTheCommandThatIgnoresUnknownColumns(t *testing.T) {
 	arguments := []string{"replay", input, "--column", "id=Invoice", "--output", t.TempDir()}
 	var errorOutput bytes.Buffer
 	status := commands.Run(arguments, nil, &errorOutput, &errorOutput)
-	arguments = append(arguments, "--ignore", "Memo", "--due", "now")
+	arguments = append(arguments, "--ignore", "Memo", "--due", "WHEN")
 	if expected := strings.Join(arguments, " "); status == 0 || !strings.Contains(errorOutput.String(), expected) {
 		t.Errorf("status=%d and output %q, expected a failure with %q", status, &errorOutput, expected)
 	}
+	arguments[len(arguments)-1] = "now"
 	report := runOnSmallCluster[replay.Report](t, nil, arguments...)
 	if report.ValuePosted != "10.00" || !slices.Equal(report.UnusedColumns, []string{"Memo"}) {
 		t.Errorf("value_posted=%s and unused_columns=%q, expected 10.00 and Memo", report.ValuePosted, report.UnusedColumns)
