@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +33,7 @@ var requiredStatistics = []string{
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
 	"shards added", "disks repaired while a member is down", "fault: moving partition",
-	"fault: stream reset", "fault: cut link", "fault: former voting record",
+	"fault: stream reset", "fault: cut link",
 	"fences lifted while a member is down", "outcomes past the ID horizon",
 	"parallel reveals", "parallel reveals that expired", "hints confirmed",
 }
@@ -51,6 +52,32 @@ func TestSeedsWithASerialReveal(t *testing.T) {
 		w.isRevealSerial = true
 		w.runRandomFaults()
 	}, "outcome: SETTLED", "outcome: REFUNDED", "rejected reveals")
+}
+
+// A former voting record needs a power loss and then a rollback of the same member, which TestSeeds rarely draws.
+func TestSeedsWithAFormerVotingRecord(t *testing.T) {
+	longtest.SkipIfShort(t)
+	runScriptSeeds(t, func(w *world) {
+		// Half of the seeds suffice.
+		if w.drawPercent(50) {
+			return
+		}
+		w.scheduleEvent(0, func() {
+			for _, g := range w.groups {
+				targets := []*member{drawElement(w, g.members)}
+				killAt := w.drawDuration(time.Second, loadDuration/2)
+				for index, damagesDisk := range []bool{false, true} {
+					w.scheduleEvent(killAt+time.Duration(index)*3*time.Second, func() {
+						if !damagesDisk {
+							targets[0].oldDisk = cloneDisk(targets[0].disk, 0)
+						}
+						w.injectFault(func() func() { return w.killMembers(targets, damagesDisk) }, 50*time.Millisecond)
+					})
+				}
+			}
+		})
+		w.runRandomFaults()
+	}, "fault: former voting record")
 }
 
 func TestArchiveSeeds(t *testing.T) { runSeeds(t, RunWithArchive, requiredArchiveStatistics) }

@@ -59,11 +59,12 @@ func (c *Closer) AwaitsTimeConfirmation() bool { return c.awaitsTimeConfirmation
 // It is called periodically, also after an error.
 func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.Error) {
 	isInProgress, err = c.AdvanceCutOffs(ctx)
-	if isInProgress || err.GetRetryable() {
+	// As in a gateway, a close that cannot begin delays no statements of an earlier day.
+	if isBlocked := isInProgress && err != nil; !isBlocked && (isInProgress || err.GetRetryable()) {
 		return isInProgress, err
 	}
-	isInProgress, statementErr := c.AdvanceStatements(ctx)
-	return isInProgress, cmp.Or(statementErr, err)
+	hasUnfinishedStatements, statementErr := c.AdvanceStatements(ctx)
+	return isInProgress || hasUnfinishedStatements, cmp.Or(statementErr, err)
 }
 
 // progress is the state of the closes on the reachable ledgers of one calendar.
