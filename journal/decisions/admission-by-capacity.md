@@ -55,6 +55,10 @@ These are the p99 of `cervane bench` on those cores, alternately and with the sa
 In the worst run, other load had raised a log write to 38 ms, and debts waited 7 s in the finder. The likely cause was an import's share, a quarter of the limit, which does not
 grow once cycles take about a quarter of the drain time. An import now gets up to three quarters of a small limit.
 
+With that, `bursts` had 1,443, 1,871 and 1,393 ms against 1,282, 1,515 and 1,161. After the ledger's [batch window](fair-share-of-a-ledger.md) was also left alone below a lag of 100 ms,
+it had 1,353 and 1,227 ms against 1,332 and 1,159, and 1,250 in a third run without a pair. Release 0.5.0 itself ranged from 1,151 to 1,708 ms, but it was faster in each of the nine pairs.
+So a few percent remain, and their cause is not known. `settlement --duration 8s` gave 27,091 and 24,109 cycles/s against 27,462 and 25,042.
+
 ## Costs
 
 - A burst above 3,000 cycles on an idle cluster waits for its first settlements before the rest starts.

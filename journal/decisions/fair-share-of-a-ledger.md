@@ -15,7 +15,7 @@ minutes, and [cancellations](../bugs/api/cancellations-delay-ledger.md) within t
 | Measure each request, and limit the time of each member's unanswered ones | Chosen. The log is first come, first served, so a bound on what one member has queued bounds the others' wait. A member below a fifth of the time is not refused, or below a twentieth over 10 s if it sends batches. |
 | Split a costly batch over several entries | Not built. A finder could then net a debt between a batch's post and its hold. |
 | A batch window that follows the lag | Built first. It also grew under a plain overload, and doubled the lag at which the leader refuses. |
-| A batch window that follows the time that an entry takes by itself | Chosen, and only while the leader lags. |
+| A batch window that follows the time that an entry takes by itself | Chosen, and only beyond a lag of 100 ms. That threshold came after the measurements below. |
 | A budget of intraday payments for each 100 ms instead of each entry | Chosen, from version 8. The window reacts only after a commit delay, in which dozens of entries have been logged. |
 
 The end of an entry belongs to no request, so its commands share that time equally. A member that causes it is found only if it keeps sending.
