@@ -23,6 +23,7 @@ sent again, and a ledger never refuses a cancellation.
 
 The first version of the gateway's queue counted the cycles that are in doubt. 3,000 of them then stopped the submissions of every other ledger until the first timeout.
 The gateway now reads their number from the shard while it queues, and the finder counts its own.
+Likewise, 5,000 revealed cycles whose claims one ledger did not answer filled the shard's limit, which `TestPausedWatcherCatchesUpWithABurstOfClaims` found. Revealed cycles are now outside it.
 
 ## Measurements
 

@@ -3,6 +3,7 @@ package driver
 import (
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // The Driver sends each ledger only what that answers in about a second, and its shard admits only what the ledgers can
@@ -17,6 +18,9 @@ const (
 	minWindowSize                   = 128
 	// minBacklogMS is the time that a window needs to grow to a ledger's capacity, also across an election.
 	minBacklogMS = 2_000
+	// maxUncountedReveals revealed cycles are outside the congestion limit. They await only claims, and one ledger that
+	// answers none would otherwise stop the cycles of all the others.
+	maxUncountedReveals = 50_000
 )
 
 // commandWindow limits the unanswered commands of one taskQueue to what its ledger answers in time.
@@ -79,10 +83,15 @@ func (l *link) updateBacklog(nowMS, drainTimeMS int64) {
 	}
 }
 
-// observeRetirement counts a cycle that leaves the Driver, if it has used the ledgers' capacity to the end.
-func (d *Driver) observeRetirement(c *cycle) {
-	if c.record.Phase == coordinator.PhaseRevealed {
-		d.meter.AddUntimed()
+// observePhase precedes the replacement of c's record by one in phase.
+func (d *Driver) observePhase(c *cycle, phase pb.CyclePhase) {
+	if phase == coordinator.PhaseRevealed {
+		d.revealedCount++
+	}
+	if c.sequence != 0 && c.record.Phase == coordinator.PhaseRevealed {
+		if d.revealedCount--; phase == coordinator.PhaseRetired {
+			d.meter.AddUntimed()
+		}
 	}
 }
 
@@ -95,11 +104,12 @@ func (d *Driver) measureCongestionLimit() uint64 {
 		target.updateBacklog(d.nowMS, drainTimeMS)
 		isCongested = isCongested || target.hasLongBacklog || !target.health.isUnavailable && target.hasLateCall(d.nowMS, drainTimeMS)
 	}
-	limit, logged := uint64(swap.BaseInFlight+d.meter.MeasureDrainable(d.nowMS, 2*drainTimeMS)), d.admission.GetCongestionLimit()
+	drainableCount := uint64(swap.BaseInFlight + d.meter.MeasureDrainable(d.nowMS, 2*drainTimeMS))
+	limit, logged := drainableCount+uint64(min(d.revealedCount, maxUncountedReveals)), d.admission.GetCongestionLimit()
 	switch {
 	case !isCongested:
 		return 0
-	case limit > logged+logged/8 || limit < logged-logged/8:
+	case max(limit, logged)-min(limit, logged) > drainableCount/8:
 		return limit
 	}
 	return logged

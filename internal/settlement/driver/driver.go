@@ -72,8 +72,9 @@ type Driver struct {
 	nextRetainMS                int64
 	// refusalCopyCount is the number of markers that copyRefusal has queued in this tick.
 	refusalCopyCount int
-	// meter counts the retired cycles of observeRetirement.
-	meter capacity.Meter
+	// revealedCount cycles are in phase REVEALED, and meter counts those that have retired from it.
+	revealedCount int
+	meter         capacity.Meter
 
 	// submission is decoded from the record with submissionSequence.
 	submission         wire.Submission
@@ -137,12 +138,12 @@ func (d *Driver) HandleChanges(changes coordinator.Changes, nowMS int64) {
 
 func (d *Driver) handleRecord(record *coordinator.Record) {
 	tracked := d.slots.Get(record.Slot)
+	d.observePhase(tracked, record.Phase)
 	if record.Phase != coordinator.PhaseUndecided {
 		d.leaveLockWindows(tracked)
 	}
 	switch {
 	case record.Phase == coordinator.PhaseRetired:
-		d.observeRetirement(tracked)
 		d.removeCycle(tracked)
 		return
 	case tracked.sequence == 0:
