@@ -301,7 +301,7 @@ func TestFromNowCountsFromTheFirstStart(t *testing.T) {
 	f, path, received := startCluster(t), filepath.Join(t.TempDir(), "cursors.json"), &receiver{}
 	// The first run ends before its ledger has answered.
 	require.NoError(t, apitest.GetError(relay.LoadPosition(path, "alice", 1)))
-	time.Sleep(time.Second)
+	time.Sleep(5 * time.Second)
 	postDebts(t, f, "a")
 	startRelay(t, f, path, 1, recordingSink(func(events []*pb.FlatEvent) error {
 		for _, event := range events {

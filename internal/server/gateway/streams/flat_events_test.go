@@ -244,12 +244,19 @@ func TestFollowersFromTheTipStartAtTheirStartTime(t *testing.T) {
 	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "past", 1))
 	f.SubmitAndExpect(t, f.PrepareCycle(t, "past", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
 	// The shard logs an outcome after the gateway has answered with it.
-	time.Sleep(2 * time.Second)
+	_ = f.Operator.FollowCycles(apitest.NewTestContext(t), &pb.StreamCyclesRequest{Shard: 1}, func(batch *pb.StreamCyclesResponse) error {
+		if len(batch.Cycles) > 0 {
+			return errLastEvent
+		}
+		return nil
+	})
+	// A start is only as precise as the delays of its request and of an entry.
+	const margin = 5 * time.Second
+	time.Sleep(margin)
 	startedAt := time.Now()
-	time.Sleep(time.Second)
+	time.Sleep(margin)
 	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "later", 1))
 	f.SubmitAndExpect(t, f.PrepareCycle(t, "later", 5, 2, 1), pb.CycleStatus_CYCLE_STATUS_SETTLED)
-	time.Sleep(time.Second)
 
 	var firstIDs []string
 	events := &pb.StreamParticipantEventsRequest{FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds()}
