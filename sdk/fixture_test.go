@@ -188,7 +188,10 @@ func (g *mockGateway) startServers(t *testing.T, serverCount int) (addresses []s
 		}))
 		server.EnableHTTP2, server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
 		server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return &tls.Config{Certificates: []tls.Certificate{*g.certificate.Load()}, NextProtos: []string{"h2", "http/1.1"}}, nil
+			// A resumed session would skip the verification of a new certificate.
+			return &tls.Config{
+				Certificates: []tls.Certificate{*g.certificate.Load()}, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
+			}, nil
 		}}
 		server.StartTLS()
 		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
