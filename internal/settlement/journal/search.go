@@ -95,6 +95,8 @@ func (v *View) visitCommonBatches(
 type OperatorView struct {
 	*View
 	indexes []*bucketView
+	// HasLedgerEvents adds the events that the journal stores without a party.
+	HasLedgerEvents bool
 }
 
 // CaptureOperatorView is CaptureView for such a list. account is a party of each event, or NoAccount.
@@ -107,9 +109,15 @@ func (w *Writer) CaptureOperatorView(account uint32) *OperatorView {
 	return view
 }
 
+// SkipAccountIndex makes the view read every entry of an operator, since no account's index has an event without a party.
+func (v *OperatorView) SkipAccountIndex() { v.indexes = v.indexes[:1] }
+
+// EventVisitor gets an event, and for a record of KindEvent the name of its first party, if it has one.
+type EventVisitor func(event *pb.LedgerEvent, firstParty string) (goesOn bool)
+
 // VisitEvents visits the events from position on, until visit returns false. Before
 // each step it advances position and calls hasRoom, and stops if that returns false.
-func (v *OperatorView) VisitEvents(position *Position, hasRoom func() bool, visit func(*pb.LedgerEvent) bool) error {
+func (v *OperatorView) VisitEvents(position *Position, hasRoom func() bool, visit EventVisitor) error {
 	var decodeErr error
 	advanceTo := func(cursor uint64) bool {
 		position.moveTo(cursor)
@@ -127,12 +135,13 @@ func (v *OperatorView) VisitEvents(position *Position, hasRoom func() bool, visi
 }
 
 func (v *OperatorView) visitBatch(
-	batch []byte, position *Position, hasRoom func() bool, visit func(*pb.LedgerEvent) bool,
+	batch []byte, position *Position, hasRoom func() bool, visit EventVisitor,
 ) (goesOn bool, err error) {
 	var reader Reader
 	account, matchCount := uint32(v.activity.term), uint64(0)
 	for reader.Reset(batch); reader.ReadRecord(); {
-		if !reader.Actor.IsOperator() || account != NoAccount && !reader.HasParty(account) {
+		isLedgerEvent := reader.Kind == KindEvent && reader.Payer == NoAccount
+		if !reader.Actor.IsOperator() || account != NoAccount && !reader.HasParty(account) && (!isLedgerEvent || !v.HasLedgerEvents) {
 			continue
 		}
 		matchCount++
@@ -144,7 +153,11 @@ func (v *OperatorView) visitBatch(
 		}
 		position.SkippedCount, v.cost = matchCount, v.cost+eventCost
 		event, err := v.renderer.BuildEvent(&reader)
-		if err != nil || event != nil && !visit(event) {
+		firstParty := ""
+		if err == nil && reader.Kind == KindEvent && !isLedgerEvent {
+			firstParty = v.renderer.Names.GetName(reader.Payer)
+		}
+		if err != nil || event != nil && !visit(event, firstParty) {
 			return false, err
 		}
 	}

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,12 +52,16 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 		approval = nil
 	}
 	if approval == nil && !isOvertaking && !l.isAwaitingApproval(command) {
-		return l.applyCommand(machine.RoleGateway, command)
+		result = l.applyCommand(machine.RoleGateway, command)
+		if decision := command.GetDecideWithdrawal(); decision != nil && result.Error == nil {
+			l.rejectVoidApproval(decision)
+		}
+		return result
 	}
 	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
 		return result
 	}
-	switch stored := l.approvals.FindItem(l.getApprovalID(command)); {
+	switch stored, earlierVoid := l.approvals.FindItem(l.getApprovalID(command)), l.findVoidApproval(command.GetDecideWithdrawal()); {
 	case stored != nil && computeWriteDigest(stored.Command) != computeWriteDigest(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
@@ -66,6 +72,8 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 			"an earlier write of the batch awaits a second operator on ledger=%d; this one depends on it, so repeat it after the decision", l.config.ID)
 	case l.isActorDelegated:
 		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
+	case earlierVoid != nil:
+		return l.reportPendingApproval(earlierVoid)
 	case l.approvals.GetCount() >= maxPendingApprovals:
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d writes that await an approval", l.config.ID, maxPendingApprovals)
@@ -80,6 +88,27 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	l.approvals.AddItem(approval.Id, l.timeMS, stored)
 	l.emitApproval(stored.Approval)
 	return l.reportPendingApproval(stored.Approval)
+}
+
+// findVoidApproval returns the pending approval of a void of the withdrawal that decision names, or nil. decision may be nil.
+func (l *Ledger) findVoidApproval(decision *pb.DecideWithdrawalRequest) *pb.Approval {
+	if decision == nil || l.version < machine.VersionVoidApprovals {
+		return nil
+	}
+	for _, stored := range l.approvals.IterateItems("") {
+		if approval := stored.Approval; approval.Kind == pb.ActionKind_ACTION_KIND_VOID_WITHDRAWAL &&
+			approval.WriteId == decision.Id && approval.Participant == decision.Participant {
+			return approval
+		}
+	}
+	return nil
+}
+
+// rejectVoidApproval ends the approval that decision has made obsolete, if there is one.
+func (l *Ledger) rejectVoidApproval(decision *pb.DecideWithdrawalRequest) {
+	if approval := l.findVoidApproval(decision); approval != nil {
+		l.decideApproval(&pb.DecideApprovalRequest{Id: approval.Id, State: pb.ApprovalRejected})
+	}
 }
 
 // applyStoredWrite applies a copy of command. If its ID is unused, a rejection that is not nil replaces its execution.
@@ -142,7 +171,7 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 			"the obligation has grown beyond amount=%d of approval_id=%s; send the write again", decided.Amount, decided.Id)
 	}
 	l.setActor(wire.NewActor(decided.Requester.Role, decided.Requester.Subject, decided.Requester.TokenId))
-	decided.Error = l.applyStoredWrite(stored.Command, rejection).Error
+	l.executeDecidedWrite(stored.Command, rejection, decided)
 	l.setActor(decider)
 	if decided.Error.GetRetryable() {
 		return &pb.LedgerResult{Error: decided.Error}
@@ -151,6 +180,21 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 	l.storeMessage(l.buildKey(keyApproval, decided.Id), decided)
 	l.emitApproval(decided)
 	return &pb.LedgerResult{Approval: decided}
+}
+
+// executeDecidedWrite is applyStoredWrite, and adds the result to decided. A payment in full pays what is left by now.
+func (l *Ledger) executeDecidedWrite(command *pb.LedgerCommand, rejection *pb.Error, decided *pb.Approval) {
+	payment := command.GetPayObligation()
+	if payment == nil || l.version < machine.VersionActionDetails {
+		decided.Error = l.applyStoredWrite(command, rejection).Error
+		return
+	}
+	getUnsettledAmount := func() int64 { return l.describeDebtChange(decided.Kind, payment.Debtor, payment.Id).Amount }
+	earlierAmount := getUnsettledAmount()
+	result := l.applyStoredWrite(command, rejection)
+	if decided.Error = result.Error; result.Error == nil && !result.Duplicate {
+		decided.Details = strings.TrimSpace(fmt.Sprint(decided.Details, " paid_amount=", earlierAmount-getUnsettledAmount()))
+	}
 }
 
 // repeatApprovalDecision answers the decision of a write that is not pending.

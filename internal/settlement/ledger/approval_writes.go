@@ -104,6 +104,9 @@ func (l *Ledger) describeWrite(command *pb.LedgerCommand) (approval *pb.Approval
 	case *pb.LedgerCommand_PayObligation:
 		approval = l.describeDebtChange(pb.ActionKind_ACTION_KIND_PAY, owner, kind.PayObligation.Id)
 		approval.Amount = cmp.Or(kind.PayObligation.Amount, approval.Amount)
+		if kind.PayObligation.Amount == 0 && l.version >= machine.VersionActionDetails {
+			approval.Details = "in_full=true"
+		}
 	case *pb.LedgerCommand_Transfer:
 		source, action := kind.Transfer, &pb.OperatorAction{Participant: kind.Transfer.Payer, Counterparty: kind.Transfer.Payee}
 		describeTransferAction(action, &pb.TransferEvent{Payer: source.Payer, Payee: source.Payee})

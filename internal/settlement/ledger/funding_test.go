@@ -258,3 +258,54 @@ func TestPostThatAwaitsItsApprovalGetsNoHint(t *testing.T) {
 		t.Errorf("hinted amounts=%v, expected only 10", amounts)
 	}
 }
+
+func TestWithdrawalHasOneApprovalThatEndsWithIt(t *testing.T) {
+	t.Parallel()
+	for version, isShared := range map[uint8]bool{machine.VersionVoidApprovals - 1: false, machine.VersionVoidApprovals: true} {
+		f := newFundedFixtureInVersion(t, version)
+		olga, pavel := f.asOperator("olga"), f.asOperator("pavel")
+		f.requireAccepted(buildWithdrawal("w", 60))
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		requestVoid := func() string { return olga.decideWithdrawal("w", pb.WithdrawalVoided, codeApprovalPending).Approval.Id }
+		firstID := requestVoid()
+		if secondID := requestVoid(); (secondID == firstID) != isShared {
+			t.Errorf("version=%d has approval IDs %s and %s, expected is_shared=%t", version, firstID, secondID, isShared)
+		}
+		pavel.decideApproval(firstID, pb.ApprovalRejected, codeSuccess)
+		lastID := requestVoid()
+		pavel.decideWithdrawal("w", pb.WithdrawalConfirmed, codeSuccess)
+		if result := pavel.decideApproval(lastID, pb.ApprovalRejected, codeSuccess); result.Duplicate != isShared {
+			t.Errorf("version=%d has result={%v} after the confirmation, expected duplicate=%t", version, result, isShared)
+		}
+		f.expectFunds("alice", 40, 0, 0)
+	}
+}
+
+func TestApprovalOfAPaymentInFullHasThePaidAmount(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint8]string{machine.VersionActionDetails - 1: "", machine.VersionActionDetails: "in_full=true paid_amount=40"} {
+		f := newFundedFixtureInVersion(t, version)
+		olga := f.asOperator("olga")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		id := olga.expectWrite(&pb.PayObligationCommand{RequestId: "pay", Debtor: "alice", Id: "x"}, codeApprovalPending).Approval.Id
+		f.requireAccepted(&pb.PayObligationCommand{RequestId: "part", Debtor: "alice", Id: "x", Amount: 60})
+		if details := f.asOperator("pavel").decideApproval(id, pb.ApprovalApproved, codeSuccess).Approval.Details; details != expected {
+			t.Errorf("version=%d has details=%q, expected %q", version, details, expected)
+		}
+	}
+}
+
+func TestOperatorActionNamesThePartyThatHasMatchedATrade(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint8]string{machine.VersionActionDetails - 1: "alice", machine.VersionActionDetails: "bob"} {
+		f := newFundedFixtureInVersion(t, version)
+		f.requireAccepted(parseCommand(t, tradeText))
+		f.asOperator("olga").expectWrite(parseCommand(t,
+			`post_trade {id: "fx" party: "bob" counterparty: "alice" pay_ledger: 2 pay_amount: 900 receive_ledger: 1 receive_amount: 1}`), codeSuccess)
+		query := &pb.OperatorActionsQuery{Filter: &pb.ListOperatorActionsRequest{Kind: pb.ActionKind_ACTION_KIND_TRADE}}
+		actions := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}}).OperatorActions
+		if len(actions) != 1 || actions[0].Participant != expected {
+			t.Errorf("version=%d has actions=%v, expected one with participant=%q", version, actions, expected)
+		}
+	}
+}

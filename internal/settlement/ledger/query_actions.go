@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -46,7 +48,9 @@ func (l *Ledger) listOperatorActions(
 	}
 	filter := query.Filter
 	party := l.accounts.FindNumber(filter.GetParticipant())
-	if filter == nil || filter.Participant != "" && party == compact.None {
+	// An approval is stored without its parties, which need no account.
+	seeksApprovals := query.IncludesApprovals && filter.GetParticipant() != "" && mayMatchApproval(filter.Kind)
+	if filter == nil || filter.Participant != "" && party == compact.None && !seeksApprovals {
 		return nil, nil
 	}
 	view, budget, start := l.journal.CaptureOperatorView(uint32(party)), pb.NewPageBudget(filter.Limit), position
@@ -56,9 +60,20 @@ func (l *Ledger) listOperatorActions(
 		}
 		return result.NextPageToken == nil
 	}
-	ledger, retiredAtMS := l.config.ID, l.retiredAtMS
+	ledger, retiredAtMS, hasPendingApprovals := l.config.ID, l.retiredAtMS, l.approvals.GetCount() > 0
+	view.HasLedgerEvents = seeksApprovals
 	return func(history machine.HistoryReader) error {
 		view.SetHistory(history)
+		if seeksApprovals {
+			switch hasDecisions, err := hasDecidedApprovals(history); {
+			case err != nil:
+				return err
+			case hasDecisions || hasPendingApprovals:
+				view.SkipAccountIndex()
+			case party == compact.None:
+				return nil
+			}
+		}
 		afterCursor, err := view.FindCursor(filter.FromMs, filter.UntilMs)
 		if err != nil {
 			return err
@@ -66,11 +81,13 @@ func (l *Ledger) listOperatorActions(
 		if position.Cursor <= afterCursor {
 			position = journal.Position{Cursor: afterCursor + 1}
 		}
-		return view.VisitEvents(&position, hasRoom, func(event *pb.LedgerEvent) bool {
+		return view.VisitEvents(&position, hasRoom, func(event *pb.LedgerEvent, firstParty string) bool {
 			if filter.UntilMs != 0 && event.TimeMs >= filter.UntilMs {
 				return false
 			}
-			if action := buildOperatorAction(ledger, retiredAtMS, event); filter.MatchesAction(action) {
+			action := buildOperatorAction(ledger, retiredAtMS, event, firstParty)
+			payer, payee := event.GetParties()
+			if filter.MatchesAction(action) && slices.Contains([]string{"", payer, payee, action.Participant, action.Counterparty}, filter.Participant) {
 				result.OperatorActions = append(result.OperatorActions, action)
 				budget.ChargeItem(action)
 			}
@@ -79,8 +96,20 @@ func (l *Ledger) listOperatorActions(
 	}, nil
 }
 
+func mayMatchApproval(kind pb.ActionKind) bool {
+	return kind == pb.ActionKind_ACTION_KIND_UNSPECIFIED || slices.Contains(slices.Collect(maps.Values(approvalActionKinds)), kind)
+}
+
+func hasDecidedApprovals(history machine.HistoryReader) (isFound bool, err error) {
+	err = history.Scan([]byte{keyApproval}, []byte{keyApproval + 1}, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound, err
+}
+
 // buildOperatorAction leaves the kind unspecified if event is no action of its own.
-func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent) *pb.OperatorAction {
+func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent, firstParty string) *pb.OperatorAction {
 	action := &pb.OperatorAction{Ledger: ledger, TimeMs: event.TimeMs, Actor: event.Actor}
 	action.Participant, action.Counterparty = event.GetParties()
 	switch kind := event.Kind.(type) {
@@ -91,8 +120,7 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 	case *pb.LedgerEvent_Transfer:
 		describeTransferAction(action, kind.Transfer)
 	case *pb.LedgerEvent_Trade:
-		action.Kind, action.Amount = pb.ActionKind_ACTION_KIND_TRADE, kind.Trade.First.Amount
-		action.Details = fmt.Sprintf("id=%q state=%s", kind.Trade.Id, kind.Trade.State)
+		describeTradeAction(action, kind.Trade, firstParty)
 	case *pb.LedgerEvent_Leg:
 		terms := kind.Leg.Terms
 		action.Kind, action.Amount = legActionKinds[kind.Leg.Status.GetState()], terms.Amount
@@ -103,10 +131,7 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 		withdrawal := kind.Withdrawal
 		action.Kind, action.Amount, action.RequestId = withdrawalActionKinds[withdrawal.State], withdrawal.Amount, withdrawal.Id
 	case *pb.LedgerEvent_Approval:
-		approval := kind.Approval
-		action.Kind, action.Amount = approvalActionKinds[approval.State], approval.Amount
-		action.Details = fmt.Sprintf("approval_id=%s kind=%s participant=%q id=%q",
-			approval.Id, strings.TrimPrefix(approval.Kind.String(), "ACTION_KIND_"), approval.Participant, approval.WriteId)
+		describeApprovalAction(action, kind.Approval)
 	case *pb.LedgerEvent_VaultId:
 		action.Kind, action.Details = pb.ActionKind_ACTION_KIND_BIND_VAULT, kind.VaultId
 	case *pb.LedgerEvent_ApprovalThreshold:
@@ -120,6 +145,29 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 		}
 	}
 	return action
+}
+
+func describeTradeAction(action *pb.OperatorAction, trade *pb.Trade, party string) {
+	// Before machine.VersionActionDetails, party is always the payer of the first side.
+	if trade.State == pb.TradeUnmatched && !trade.First.IsPosted {
+		party = trade.Second.Payer
+	}
+	if party == trade.Second.Payer {
+		action.Participant, action.Counterparty = action.Counterparty, action.Participant
+	}
+	action.Kind, action.Amount = pb.ActionKind_ACTION_KIND_TRADE, trade.First.Amount
+	action.Details = fmt.Sprintf("id=%q state=%s", trade.Id, trade.State)
+}
+
+// describeApprovalAction starts the details with the error of an approved write that has failed.
+func describeApprovalAction(action *pb.OperatorAction, approval *pb.Approval) {
+	action.Kind, action.Amount = approvalActionKinds[approval.State], approval.Amount
+	action.Participant, action.Counterparty = approval.Participant, approval.Counterparty
+	action.Details = strings.TrimSpace(fmt.Sprintf("approval_id=%s kind=%s participant=%q id=%q %s", approval.Id,
+		strings.TrimPrefix(approval.Kind.String(), "ACTION_KIND_"), approval.Participant, approval.WriteId, approval.Details))
+	if approval.State == pb.ApprovalApproved && approval.Error != nil {
+		action.Details = fmt.Sprintf("error=%s %s", formatCode(approval.Error.Code), action.Details)
+	}
 }
 
 func describeTransferAction(action *pb.OperatorAction, transfer *pb.TransferEvent) {

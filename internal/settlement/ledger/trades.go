@@ -129,7 +129,7 @@ func (l *Ledger) postTrade(request *pb.PostTradeRequest, gatewayRejection *pb.Er
 	}
 	ownSide, _ := trade.GetSides(request.Party)
 	ownSide.IsPosted = true
-	l.updateTrade(trade)
+	l.updateTradeAs(request.Party, trade)
 	return &pb.LedgerResult{Trade: trade}
 }
 
@@ -187,7 +187,10 @@ func (l *Ledger) startTrade(trade *pb.Trade, used machine.IDRecord) {
 }
 
 // updateTrade derives the state and the paid amounts of a new or cloned trade, and stores and emits it.
-func (l *Ledger) updateTrade(trade *pb.Trade) {
+func (l *Ledger) updateTrade(trade *pb.Trade) { l.updateTradeAs(trade.First.Payer, trade) }
+
+// updateTradeAs is updateTrade for a write of party, which the list of operators' actions names first.
+func (l *Ledger) updateTradeAs(party string, trade *pb.Trade) {
 	setPaidAmounts(trade)
 	trade.State = pb.TradeUnmatched
 	if trade.First.IsPosted && trade.Second.IsPosted {
@@ -206,7 +209,11 @@ func (l *Ledger) updateTrade(trade *pb.Trade) {
 		l.storeTradeID(trade)
 	}
 	l.cashLegs.trades.StoreTrade(trade)
-	l.emitEvent(l.accounts.FindNumber(trade.First.Payer), l.accounts.FindNumber(trade.Second.Payer),
+	own, other := trade.First, trade.Second
+	if l.actor.IsOperator() && l.version >= machine.VersionActionDetails {
+		own, other = trade.GetSides(party)
+	}
+	l.emitEvent(l.accounts.FindNumber(own.Payer), l.accounts.FindNumber(other.Payer),
 		&pb.LedgerEvent{Kind: &pb.LedgerEvent_Trade{Trade: trade}})
 }
 
@@ -279,7 +286,7 @@ func (l *Ledger) cancelTrade(request *pb.CancelTradeRequest) *pb.LedgerResult {
 	trade := proto.CloneOf(existing)
 	ownSide, _ := trade.GetSides(party)
 	ownSide.CancelRequested = !request.Revoke
-	l.updateTrade(trade)
+	l.updateTradeAs(party, trade)
 	return &pb.LedgerResult{Trade: trade}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -27,7 +28,7 @@ func (s *Service) ListOperatorActions(
 			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", request.FromMs, request.UntilMs)
 	}
 	sources := paging.NewLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
-		query := &pb.OperatorActionsQuery{Filter: request, PageToken: token}
+		query := &pb.OperatorActionsQuery{Filter: request, PageToken: token, IncludesApprovals: access.GetCaller(ctx).Claims.Scope != auth.ScopeParticipant}
 		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}}
 	}, (*pb.LedgerQueryResult).GetOperatorActions)
 	if request.Ledger == 0 {

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -53,5 +55,9 @@ func (s *Service) InjectFault(ctx context.Context, request *pb.InjectFaultReques
 		return nil, pb.NewError(apierror.Unavailable, "start fault %s: %v", description, err)
 	}
 	access.LogAction(ctx, s.config.Logger, "fault injected", "fault", description)
+	action := access.NewActionTemplate(ctx)
+	action.Kind = pb.ActionKind_ACTION_KIND_INJECT_FAULT
+	action.Details = fmt.Sprintf("action=%s target=%s duration_ms=%d", request.Action, request.Target, request.DurationMs)
+	s.config.QueueActions(&pb.ActionBatch{BatchId: rand.Uint64(), Actions: []*pb.OperatorAction{action}})
 	return &pb.InjectFaultResponse{}, nil
 }

@@ -21,7 +21,9 @@ type Config struct {
 	ReadMachineReport func() *pb.MachineReport
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
-	Logger        *slog.Logger
+	// QueueActions records a batch once the registry answers, which a fault may prevent for a while.
+	QueueActions func(*pb.ActionBatch)
+	Logger       *slog.Logger
 }
 
 // Service implements those methods of ClearingService.

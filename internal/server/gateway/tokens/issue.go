@@ -32,7 +32,7 @@ func describeClaims(claims auth.Claims) *pb.Identity {
 	identity := &pb.Identity{
 		Subject: claims.Subject, TokenId: claims.TokenID,
 		ExpiresAtMs: claims.ExpiresAt.UnixMilli(), RenewableUntilMs: claims.RenewableUntilMS, Epoch: claims.Epoch,
-		Permissions: claims.GetPermissions().ListNames(),
+		Permissions: claims.GetPermissions().ListNames(), IsDelegated: len(claims.AncestorIDs) > 0,
 	}
 	for role, scope := range tokenScopes {
 		if scope == claims.Scope {
