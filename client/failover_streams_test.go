@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,5 +146,34 @@ func TestFollowParticipantReceivesLargeBatchOnSlowDownlink(t *testing.T) {
 	})
 	if !errors.Is(err, errReceived) {
 		t.Errorf("error=%v, expected the batch of ledger 1", err)
+	}
+}
+
+// dividingGateway sends one part of a flat batch in two messages, and breaks off its first stream between them.
+type dividingGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+	streamCount atomic.Int64
+}
+
+func (g *dividingGateway) StreamFlatEvents(
+	_ context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.FlatEventBatch],
+) error {
+	err := stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: request.AfterCursors[1], Events: []*pb.FlatEvent{{Id: "first"}}})
+	if err != nil || g.streamCount.Add(1) == 1 {
+		return err
+	}
+	return stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: 9, Events: []*pb.FlatEvent{{Id: "second"}}})
+}
+
+func TestFlatEventsArePassedOnOnlyWithANewCursor(t *testing.T) {
+	_, config := startServer(t, &dividingGateway{})
+	request := &pb.StreamParticipantEventsRequest{Ledgers: []uint32{1}, AfterCursors: map[uint32]uint64{1: 5}}
+	var first *pb.FlatEventBatch
+	err := newClient(t, config).FollowFlatEvents(t.Context(), request, func(batch *pb.FlatEventBatch) error {
+		first = batch
+		return context.Canceled
+	})
+	if first.GetCursor() != 9 || len(first.Events) != 2 {
+		t.Errorf("batch={%v} with error=%v, expected both events and cursor=9", first, err)
 	}
 }
