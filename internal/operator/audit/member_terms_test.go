@@ -111,7 +111,7 @@ func TestEntriesOfVersion7NeedNoMissedDeadline(t *testing.T) {
 	for firstCursor, expectedCount := range map[uint64]int{1: 1, 1 << 40: 0} {
 		auditor := New(h.config)
 		auditor.ObserveFirstVersion8Cursor(1, firstCursor)
-		if h.feedConcurrently(auditor); int(auditor.GetViolationCount()) != expectedCount {
+		if h.feedConcurrently(auditor); auditor.GetViolationCount() != expectedCount {
 			t.Errorf("first_version8_cursor=%d gives violation_count=%d, expected %d", firstCursor, auditor.GetViolationCount(), expectedCount)
 		}
 	}
