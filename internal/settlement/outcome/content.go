@@ -40,8 +40,10 @@ func (d *derivation) deriveContent(views ledgerViews) (*pb.Cycle, ledgerViews) {
 		swap.ResolveLostLegs(cycle, ownViews)
 	}
 	d.isUsed = hasRecord(ownViews, hasShardCommand)
+	// An expired move may be another request's, and so may a marker beside it.
+	mayHaveOtherMarker := swap.IsRequestedMove(d.submission) && isKnownByMarkerOnly(cycle) && !hasMarker
 	switch {
-	case d.isUsed && !cycle.GetStatus().IsFinal() && hasRecord(ownViews, isExpired):
+	case d.isUsed && (!cycle.GetStatus().IsFinal() || mayHaveOtherMarker) && hasRecord(ownViews, isExpired):
 		return d.deriveExpiredCycle(ownViews), views
 	case d.isUsed && cycle.GetStatus().IsFinal() && cycle.Status != statusRefused && d.mayBeOtherContent(ownViews):
 		return nil, views
@@ -94,8 +96,8 @@ func (d *derivation) isRivalRecord(ledger uint32, view swap.LedgerView) bool {
 	case !slices.Contains(d.ledgers, ledger):
 		return true
 	case swap.IsRequestedMove(d.submission) && record.Expired:
-		// The same request may have had another provider, which only the shard can tell.
-		return d.binding == bindingOther && record.SubmissionDigest != d.attemptDigest
+		// The same request may have had another provider, which only the shard or an earlier conflict can tell.
+		return (d.binding == bindingOther || d.hasConflictRecord) && record.SubmissionDigest != d.attemptDigest
 	case swap.IsRequestedMove(d.submission):
 		return !swap.MatchesSubmission(swap.DeriveCycle(d.submissionID, ledgerViews{ledger: view}), d.submission)
 	case len(record.SettledDigests) == 1:

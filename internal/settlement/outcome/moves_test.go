@@ -79,3 +79,21 @@ func TestEachRequestOfAMoveKeepsItsRefusal(t *testing.T) {
 	g.requireAnswer(buildMove("bank-2", 300), answerConflict)
 	newIsolatedGateway(t, cluster).requireAnswer(buildMove("bank-3", 300), answerConflict)
 }
+
+// The reuse has a leg on ledger 2, where the first move has expired, and one on ledger 3, which has the copy of its marker.
+func TestCopiedRefusalOfAnExpiredMoveRefusesNoReuse(t *testing.T) {
+	t.Parallel()
+	for expected, hasConflictRecord := range map[string]bool{answerConflict: true, answerUnavailable: false} {
+		cluster := startMoveCluster(t)
+		first, reuse := buildMove("bank-1", 5000), buildMove("bank-1", 100)
+		reuse.Legs[0].Ledger = 3
+		requireStatus(t, newGateway(t, cluster).waitForMove(first), refused)
+		requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle(first.SubmissionId), refused)
+		if hasConflictRecord {
+			newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
+		}
+		expireLedgerHistory(cluster)
+		newIsolatedGateway(t, cluster, 1).requireAnswer(reuse, expected)
+		newGateway(t, cluster).requireAnswer(reuse, answerConflict)
+	}
+}

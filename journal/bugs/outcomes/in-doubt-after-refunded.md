@@ -32,6 +32,9 @@ A refusal had no such record, and read `IN_DOUBT` at a gateway that reached none
 content, and a refusal with an attempt had no marker there. A gateway now copies each unlogged refusal to every reachable ledger, and a reader that misses one of a cycle's ledgers asks the
 others for a marker with the cycle's digest. It computes that from the legs, for both values of `no_wait`: those contents share their ledgers, so a marker of one bars both.
 
+A recorded run under faults found a fault in the first version. An expired move cannot be told from another request with its ID, so the copy of its marker refused a reuse that
+had got `ID_CONFLICT`. Beside an expired move, only a marker with the request's own digest now counts (`TestCopiedRefusalOfAnExpiredMoveRefusesNoReuse`).
+
 **Cost.** Such a refusal waits for one more read and commit, and a read of a cycle with a silent ledger for one more query.
 
 **Tests.** `TestUnloggedRefusalIsReadWithoutItsLedgers` and `TestMarkerOfOtherContentRefusesNoCycleInDoubt`.
