@@ -8,6 +8,8 @@ const TOKEN_KEY = 'cervane.token';
 const CALL_TIMEOUT_MS = 8000;
 const DEFAULT_PAGE_SIZE = 100;
 const MAX_CALLS_PER_PAGE = 16;
+/** No page token of the gateway has it. */
+const TOKEN_SEPARATOR = '~';
 
 /** The field that holds the items of each list method. */
 const ITEM_FIELDS = {
@@ -72,7 +74,8 @@ export async function callApi(method, request = {}, timeoutMs = CALL_TIMEOUT_MS)
 
 /**
  * Reads up to request.limit items of a list. The gateway ends a page at a group's
- * boundary or after a bounded scan, so short pages are concatenated.
+ * boundary or after a bounded scan, so short pages are concatenated. It names an unreachable
+ * group only in the page that skips it, so the page token carries those groups to the later pages.
  * @template {keyof typeof ITEM_FIELDS} Method
  * @param {Method} method
  * @param {{limit?: number, [field: string]: unknown}} request
@@ -81,21 +84,23 @@ export async function callApi(method, request = {}, timeoutMs = CALL_TIMEOUT_MS)
 export async function readListPage(method, request) {
   const {limit = DEFAULT_PAGE_SIZE} = request;
   const items = [];
-  /** @type {ListResponse[]} */
-  const pages = [];
-  let nextPageToken = request.pageToken;
+  const [firstToken, ...skippedGroups] = String(request.pageToken ?? '').split(TOKEN_SEPARATOR);
+  const [ledgers, shards] = [0, 1].map((index) => new Set(skippedGroups[index]?.match(/\d+/g)?.map(Number)));
+  let [nextPageToken, callCount] = [firstToken, 0];
   do {
     /** @type {ListResponse & Record<string, unknown>} */
     const page = {...await callApi(method, {...request, pageToken: nextPageToken, limit: limit - items.length})};
     items.push(.../** @type {unknown[]} */ (page[ITEM_FIELDS[method]]));
-    pages.push(page);
-    nextPageToken = page.nextPageToken;
-  } while (nextPageToken && items.length < limit && pages.length < MAX_CALLS_PER_PAGE);
+    page.unreachableLedgers?.forEach((ledger) => ledgers.add(ledger));
+    page.unreachableShards?.forEach((shard) => shards.add(shard));
+    nextPageToken = page.nextPageToken ?? '';
+  } while (nextPageToken && items.length < limit && ++callCount < MAX_CALLS_PER_PAGE);
   return /** @type {Responses[Method]} */ (/** @type {unknown} */ ({
     [ITEM_FIELDS[method]]: items,
-    nextPageToken,
-    unreachableLedgers: [...new Set(pages.flatMap((page) => page.unreachableLedgers ?? []))],
-    unreachableShards: [...new Set(pages.flatMap((page) => page.unreachableShards ?? []))],
+    nextPageToken: nextPageToken && ledgers.size + shards.size > 0
+      ? [nextPageToken, [...ledgers], [...shards]].join(TOKEN_SEPARATOR) : nextPageToken,
+    unreachableLedgers: [...ledgers],
+    unreachableShards: [...shards],
     isSearchUnfinished: Boolean(nextPageToken) && items.length < limit,
   }));
 }

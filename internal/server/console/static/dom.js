@@ -3,6 +3,17 @@
 /** @import {Child, Tone} from './types.js' */
 
 const MAX_UNWRAPPED_ID_LENGTH = 16;
+const RIGHT_TO_LEFT_RUN = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]+(?: +[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]+)*/g;
+
+/** Shows each character that would reorder the text around it as its escape. @param {string} text */
+export function escapeBidiControls(text) {
+  return text.replace(/[\p{Bidi_Control}\u2028\u2029]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, '0')}`);
+}
+
+/** A left-to-right mark keeps an amount from changing sides with the name before it. @param {string} question */
+export function requestConfirmation(question) {
+  return confirm(escapeBidiControls(question).replace(RIGHT_TO_LEFT_RUN, '$&\u200e'));
+}
 
 /**
  * @template {Element} Target
@@ -28,7 +39,7 @@ export function setChildren(element, children) {
     if (child === false || child === null || child === undefined) {
       return new Comment();
     }
-    return child instanceof Node ? child : String(child);
+    return child instanceof Node ? child : escapeBidiControls(String(child));
   }));
 }
 

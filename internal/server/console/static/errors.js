@@ -1,5 +1,7 @@
 // The failures of API calls, and their descriptions for the user.
 
+import {formatMoney} from './format.js';
+
 /**
  * By ErrorCode, or else by RPC status. They replace the API's messages, which name fields and minor units.
  * @type {Record<string, string>}
@@ -24,10 +26,12 @@ const MESSAGES = {
   resource_exhausted: 'The network is too busy for this request. Try again in a moment.',
 };
 
-/** The errors that are not retryable, but depend on the token or the gateway of an attempt. */
-const ATTEMPT_ERROR_CODES = ['ERROR_CODE_UNAUTHENTICATED', 'ERROR_CODE_PERMISSION_DENIED', 'ERROR_CODE_UNKNOWN_LEDGER',
-  'ERROR_CODE_BATCH_TOO_LARGE'];
+/** The errors that are not retryable, but depend on the time or the gateway of an attempt. */
+const ATTEMPT_ERROR_CODES = ['ERROR_CODE_UNAUTHENTICATED', 'ERROR_CODE_UNKNOWN_LEDGER', 'ERROR_CODE_BATCH_TOO_LARGE'];
 
+/** A quoted string, or a field in minor units. */
+const AMOUNT_FIELD = /"(?:[^"\\]|\\.)*"|\b(\w*(?:amount|balance|funds|free|pending|settled|payout|reserve|supply))=(-?\d+)/g;
+const NUMBER_PROBLEM = /invalid value for u?int\d+/;
 const DAY_PROBLEM = /(no day from|[\d-]{10} is not closed yet;|no account on the closed days) .*[\d-]{10}$/;
 /** Text after a quotation mark may be an ID of the user's. */
 const FINDER_PROBLEM = /^[^"]*\bfinder/;
@@ -51,14 +55,36 @@ export function hasErrorCode(error, ...codes) {
 }
 
 /**
- * Reports whether every attempt of a write would end with error. Any other error describes one attempt alone,
+ * Reports whether every attempt of a write with this token would end with error. Any other error describes one attempt alone,
  * and one fetch can be several attempts: the browser or a proxy resends a POST whose connection has closed.
  * @param {unknown} error
  */
 export function isVerdict(error) {
   const {code, retryable} = error instanceof ApiError ? error.detail : {};
-  return code !== undefined && !retryable && !ATTEMPT_ERROR_CODES.includes(code) &&
+  // No gateway can decode the request.
+  if (code === undefined) {
+    return hasErrorCode(error, 'invalid_argument');
+  }
+  return !retryable && !ATTEMPT_ERROR_CODES.includes(code) &&
     !hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
+}
+
+/** Returns the API's ErrorCode of error, or ''. @param {unknown} error */
+export function getErrorCode(error) {
+  return (error instanceof ApiError && error.detail.code) || '';
+}
+
+/** Converts the minor units in a message of the API. @param {number} ledger @param {string} message */
+export function formatApiMessage(ledger, message) {
+  return message.replace(AMOUNT_FIELD, (text, name, amount) => (name ? `${name}=${formatMoney(ledger, amount)}` : text));
+}
+
+/** Describes the verdict on a write. Only the gateway's text names an invalid input. @param {unknown} error */
+export function getRefusalMessage(error) {
+  if (error instanceof ApiError && getErrorCode(error) === 'ERROR_CODE_INVALID_ARGUMENT') {
+    return `An input is invalid: ${error.message}.`;
+  }
+  return error instanceof ApiError && NUMBER_PROBLEM.test(error.message) ? 'A number is above the limit of this network.' : getErrorMessage(error);
 }
 
 /** Describes an error to the user. @param {unknown} error */

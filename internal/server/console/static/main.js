@@ -1,14 +1,14 @@
 // Signs in, draws the header and shows the page that the URL's fragment names.
 
 import {getToken, setToken} from './api.js';
-import {createElement, createLink, createNotice, getRoute, setChildren} from './dom.js';
+import {createElement, createLink, createNotice, escapeBidiControls, getRoute, setChildren} from './dom.js';
 import {getErrorMessage, hasErrorCode} from './errors.js';
 import {runMonitor} from './monitor.js';
 import {createActionsPage} from './pages/actions.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
-import {createApprovalsPage, createWithdrawalsPage} from './pages/funding.js';
-import {createLiquidityPage} from './pages/liquidity.js';
+import {createApprovalsPage, createWithdrawalsPage, openApprovalPanel, openWithdrawalPanel} from './pages/funding.js';
+import {createLiquidityPage, openMovePanel} from './pages/liquidity.js';
 import {createCyclesPage, createObligationsPage} from './pages/lists.js';
 import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
@@ -20,6 +20,8 @@ import {restorePosition, switchPosition} from './position.js';
 import {runSections} from './refresh.js';
 import {isParticipant, loadSession, session} from './session.js';
 import {ActionPanel, writeNotices} from './widgets/actions.js';
+import {openTradePanel} from './widgets/trade-controls.js';
+import {WritePanel, pageWriteNotices} from './widgets/write-panel.js';
 
 /** @import {Page} from './types.js' */
 
@@ -106,7 +108,7 @@ function createHeader() {
 function showPage(main) {
   const [, name = '', query = ''] = location.hash.match(/^#\/([^?]*)\??(.*)$/) ?? [];
   const page = (PAGES.get(name) ?? createHomePage)(new URLSearchParams(query));
-  document.title = `${page.title} · Cervane`;
+  document.title = `${escapeBidiControls(page.title)} · Cervane`;
   for (const link of document.querySelectorAll('nav a')) {
     link.ariaCurrent = link.getAttribute('href') === getRoute(name) ? 'page' : null;
   }
@@ -114,6 +116,7 @@ function showPage(main) {
   setChildren(main, page.controls ?? []);
   restorePosition(main, position, runSections(main, page));
   ActionPanel.renderWriteNotices();
+  WritePanel.renderWriteNotices();
 }
 
 /** Moves a token from the fragment, which is never sent to a server, out of the address bar. */
@@ -160,8 +163,9 @@ async function startConsole() {
   } else {
     runMonitor();
   }
+  [openMovePanel, openTradePanel, openWithdrawalPanel, openApprovalPanel].forEach((openPanel) => openPanel());
   const main = createElement('main', {tabindex: -1});
-  setChildren(document.body, [createHeader(), writeNotices, main]);
+  setChildren(document.body, [createHeader(), writeNotices, pageWriteNotices, main]);
   addEventListener('hashchange', () => showPage(main));
   showPage(main);
 }

@@ -23,7 +23,12 @@ export function isOperator() {
   return session.identity.role === 'TOKEN_ROLE_OPERATOR';
 }
 
+/** @param {string} permission */
+export function hasPermission(permission) {
+  return session.identity.permissions?.includes(permission) ?? false;
+}
+
 /** Reports whether the token is a participant's, with each of permissions. @param {...string} permissions */
 export function isParticipantWith(...permissions) {
-  return isParticipant() && permissions.every((permission) => session.identity.permissions?.includes(permission));
+  return isParticipant() && permissions.every(hasPermission);
 }

@@ -4,7 +4,7 @@
 /** @typedef {'info' | 'good' | 'warning' | 'bad' | 'neutral'} Tone */
 /** @typedef {Node | string | number | false | null | undefined} Child */
 
-/** @typedef {{role: string, subject: string, permissions?: string[]}} Identity */
+/** @typedef {{role: string, subject: string, permissions?: string[], tokenId?: string, isDelegated?: boolean}} Identity */
 /** @typedef {{ledger: number, currency: string, decimalPlaces: number, commitDelayMs: number}} LedgerDescription */
 /** @typedef {{ledgers: LedgerDescription[], firstTimeoutMs: number, retentionMs: number, faultInjection: boolean}} Network */
 
@@ -18,6 +18,9 @@
  * @property {string} payoutTotal
  * @property {string} reference
  * @property {number} requestedAtMs
+ * @property {string} state
+ * @property {string} operator
+ * @property {number} decidedAtMs
  */
 
 /**
@@ -34,6 +37,7 @@
  * @property {string} amendedAmount
  * @property {string} writeId
  * @property {string} details
+ * @property {string} operator
  * @property {{message: string} | null} [error]
  */
 
@@ -130,6 +134,7 @@
  * @property {string} valueDate
  * @property {number} sliceCount
  * @property {number} settledSliceCount
+ * @property {number} closedAtMs
  * @property {number} postedAtMs
  */
 
@@ -252,8 +257,10 @@
  * @property {ListResponse & {actions: OperatorAction[]}} ListOperatorActions
  * @property {ListResponse & {withdrawals: Withdrawal[]}} ListWithdrawals
  * @property {ListResponse & {approvals: Approval[]}} ListApprovals
- * @property {{approval?: Approval}} DecideApproval
- * @property {{approval?: Approval}} DecideWithdrawal
+ * @property {{members: object[]}} ListMembers
+ * @property {Trade} GetTrade
+ * @property {WriteResult} DecideApproval
+ * @property {WriteResult} DecideWithdrawal
  * @property {WriteResult} AmendObligation
  * @property {{days: BusinessDay[], nextFromDate: string, unreachableLedgers: number[]}} ListDays
  * @property {{text: string, nextPageToken: string}} GetDayStatement

@@ -1,19 +1,21 @@
 // Sends a write until its result is known. It keeps its request ID, also over a reload, so it applies at most once.
 
 import {callApi, getToken} from './api.js';
-import {isVerdict} from './errors.js';
+import {getErrorCode, isVerdict} from './errors.js';
 import {session} from './session.js';
 
 /** @import {ObligationKey, WriteResult} from './types.js' */
 
 /**
  * @typedef {object} Write
- * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation' | CashMethod} method
- * @property {Partial<Record<TextField, string>> & {release?: boolean}} fields
+ * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation' | PageMethod} method
+ * @property {Partial<Record<TextField, string>> & {release?: boolean, ledger?: number}} fields
  * @property {number} startedAtMs
  * @property {string} [description]
+ * @property {string} [tokenId] The token of all its attempts, or '' if they had several.
+ * @property {number} [attemptCount]
  */
-/** @typedef {'MoveFunds' | 'PostTrade' | 'CancelTrade'} CashMethod */
+/** @typedef {'MoveFunds' | 'PostTrade' | 'CancelTrade' | 'DecideWithdrawal' | 'DecideApproval'} PageMethod */
 /** @typedef {'requestId' | 'amount' | 'valueDate' | 'minAmount' | 'latestValueDate'} TextField */
 /** The obligation that a write changes, or the name of its page. @typedef {ObligationKey | string} WriteKey */
 
@@ -52,8 +54,8 @@ export function isRepeatable(write) {
 }
 
 /**
- * Resolves to the result of write, or rejects with an error that proves it had no effect. If the retries end
- * first, it resolves to undefined, and the write stays unfinished.
+ * Resolves to the result of write, or rejects with an error that proves it had no effect or awaits an approval. If the
+ * retries end first, it resolves to undefined, and the write stays unfinished.
  * @param {WriteKey} key
  * @param {Write} write
  * @param {AbortSignal} signal Ends the retries.
@@ -62,14 +64,20 @@ export function isRepeatable(write) {
  */
 export async function executeWrite(key, write, signal, handleRetry) {
   const [token, deadlineMs] = [getToken(), Date.now() + RETRY_TIMEOUT_MS];
-  sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
+  write.tokenId = !write.attemptCount || write.tokenId === session.identity.tokenId ? session.identity.tokenId : '';
   while (!signal.aborted && Date.now() < deadlineMs && getToken() === token && isRepeatable(write)) {
+    write.attemptCount = (write.attemptCount ?? 0) + 1;
+    sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
     try {
       const result = await callApi(write.method, {...typeof key === 'string' ? {} : key, ...write.fields});
       deleteUnfinishedWrite(key);
       return result;
     } catch (error) {
-      if (isVerdict(error)) {
+      if (getErrorCode(error) === 'ERROR_CODE_PERMISSION_DENIED' && !write.tokenId) {
+        // The token of an earlier attempt may have had the permission.
+        return undefined;
+      }
+      if (isVerdict(error) || getErrorCode(error) === 'ERROR_CODE_APPROVAL_PENDING') {
         deleteUnfinishedWrite(key);
         throw error;
       }

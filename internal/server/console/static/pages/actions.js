@@ -1,7 +1,7 @@
 // The list of what operators have done. Filters and the page token are part of the URL.
 
 import {readListPage} from '../api.js';
-import {createElement, createHeading, createIdText, createTable} from '../dom.js';
+import {createBadge, createElement, createHeading, createIdText, createTable} from '../dom.js';
 import {formatEnum, formatMoney, formatTime} from '../format.js';
 import {createPagedCard} from '../widgets/paging.js';
 import {createCycleLink, createObligationLink, createParticipantLink, describeSettings, getEmptyText} from '../widgets/tables.js';
@@ -15,7 +15,8 @@ import {
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'confirm', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
   'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire', 'confirm_withdrawal',
-  'void_withdrawal', 'request_approval', 'approve', 'reject', 'set_approval_threshold', 'bind_vault', 'trade', 'move'];
+  'void_withdrawal', 'request_approval', 'approve', 'reject', 'set_approval_threshold', 'bind_vault', 'trade', 'move',
+  'inject_fault'];
 
 /** For a change of an obligation, action.amount is the total that remains. @param {OperatorAction} action */
 function getChangedAmount({kind, amount, obligation}) {
@@ -84,7 +85,8 @@ export function createActionsPage(parameters) {
         {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
         {title: 'Operator', getCell: ({actor}) => createIdText(actor.subject)},
         {title: 'Token', getCell: ({actor}) => createIdText(actor.tokenId)},
-        {title: 'Action', getCell: ({kind}) => formatEnum(kind)},
+        {title: 'Action', getCell: ({kind, details}) => [formatEnum(kind),
+          kind === 'ACTION_KIND_APPROVE' && details.startsWith('error=') && createBadge('bad', 'write failed')]},
         {title: 'Participant', getCell: ({participant}) =>
           (participant ? createParticipantLink(participant) : undefined)},
         {title: 'Counterparty', getCell: ({counterparty}) =>

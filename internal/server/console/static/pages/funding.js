@@ -1,88 +1,81 @@
 // The pending withdrawals, and the operators' writes that await a second operator.
 
 import {callApi, readListPage} from '../api.js';
-import {createButton, createElement, createHeading, createIdText, createNotice, createTable} from '../dom.js';
-import {ApiError, getErrorMessage, isVerdict} from '../errors.js';
+import {describeApproval, parseDetails} from '../approvals.js';
+import {createBadge, createButton, createElement, createHeading, createIdText, createTable} from '../dom.js';
+import {formatApiMessage, getErrorCode} from '../errors.js';
 import {formatEnum, formatMoney, formatTime} from '../format.js';
-import {requestRefresh} from '../refresh.js';
-import {isOperator, session} from '../session.js';
+import {hasPermission, isOperator, isParticipant, session} from '../session.js';
 import {createPagedCard} from '../widgets/paging.js';
 import {createParticipantLink, getEmptyText} from '../widgets/tables.js';
+import {WritePanel} from '../widgets/write-panel.js';
 import {createLedgerFilter, createParticipantFilter, getListRequest, getListTitle} from './lists.js';
 
-/** @import {Approval, Child, Page, Tone, Withdrawal} from '../types.js' */
+/** @import {Approval, Child, Page, Withdrawal} from '../types.js' */
+/** @import {Outcome} from '../widgets/write-panel.js' */
+/** @import {Write} from '../writes.js' */
 
-/** Sends decisions, and shows the result of the last. A decision applies once, however often it is sent. */
-class DecisionPanel {
-  element = createElement('div', {role: 'status'});
+/** A ledger stores one approval for all voids of a withdrawal, so one beyond this count only lacks its badge. */
+const MAX_SEARCHED_APPROVAL_COUNT = 1000;
 
-  /** @param {Tone} tone @param {string} text */
-  #showNotice(tone, text) {
-    this.element.replaceChildren(createNotice(tone, text));
+/** @param {unknown} error @param {Write} write @returns {Outcome} */
+function describeRefusal(error, {fields}) {
+  return getErrorCode(error) === 'ERROR_CODE_APPROVAL_PENDING' ? ['info', 'it awaits a second operator.']
+    : ['bad', `refused. ${formatApiMessage(Number(fields.ledger), /** @type {Error} */ (error).message)}`];
+}
+
+/** Only the request ID that has decided a withdrawal gets its account, also in a repetition. @param {object} result @returns {Outcome} */
+function describeWithdrawalDecision(result) {
+  const {account, withdrawal} = /** @type {{account?: object, withdrawal: Withdrawal}} */ (result);
+  return account ? ['good', 'done.'] : ['warning', `operator ${withdrawal.operator} has already ${formatEnum(withdrawal.state)} it, at ` +
+    `${formatTime(withdrawal.decidedAtMs)}.${withdrawal.state === 'WITHDRAWAL_STATE_CONFIRMED' ? ' Check that it was not paid twice.' : ''}`];
+}
+
+/** @param {object} result @returns {Outcome} */
+function describeApprovalDecision(result) {
+  const {ledger, state, error, operator, kind, details} = /** @type {{approval: Approval}} */ (result).approval;
+  if (state === 'APPROVAL_STATE_APPROVED' && error) {
+    return ['bad', `approved, but the write has failed. ${formatApiMessage(ledger, error.message)}`];
   }
-
-  /** @param {'DecideApproval' | 'DecideWithdrawal'} method @param {object} request @param {string} description */
-  async #sendDecision(method, request, description) {
-    if (!confirm(`${description}?`)) {
-      return;
-    }
-    this.#showNotice('info', `${description}…`);
-    try {
-      const {approval} = await callApi(method, {...request, requestId: crypto.randomUUID()});
-      if (approval?.state === 'APPROVAL_STATE_APPROVED' && approval.error) {
-        this.#showNotice('bad', `${description}: approved, but the write has failed. ${approval.error.message}`);
-      } else if (approval?.state === 'APPROVAL_STATE_REJECTED' && !approval.error) {
-        this.#showNotice('bad', `${description}: the write had already applied without an approval.`);
-      } else {
-        this.#showNotice('good', `${description}: done.`);
-      }
-    } catch (error) {
-      this.#showFailure(error, description);
-    }
-    requestRefresh();
+  if (state === 'APPROVAL_STATE_REJECTED' && !error) {
+    return ['bad', 'the write had already applied without an approval.'];
   }
+  const paidAmount = kind === 'ACTION_KIND_PAY' && parseDetails(details).paid_amount;
+  const payment = paidAmount ? ` It has paid ${formatMoney(ledger, paidAmount)}.` : '';
+  return operator === session.identity.subject ? ['good', `done.${payment}`]
+    : ['warning', `operator ${operator} has already ${formatEnum(state)} it.${payment}`];
+}
 
-  /** @param {unknown} error @param {string} description */
-  #showFailure(error, description) {
-    const code = error instanceof ApiError ? error.detail.code : undefined;
-    if (code === 'ERROR_CODE_APPROVAL_PENDING') {
-      this.#showNotice('info', `${description}: it awaits a second operator.`);
-    } else if (isVerdict(error) || code === 'ERROR_CODE_PERMISSION_DENIED') {
-      this.#showNotice('bad', `${description}: refused. ${/** @type {Error} */ (error).message}`);
-    } else {
-      this.#showNotice('warning', `${description}: result unknown. ${getErrorMessage(error)} Repeating it is safe.`);
-    }
-  }
+export function openWithdrawalPanel() {
+  return WritePanel.openPanel('withdrawals', {describeResult: describeWithdrawalDecision, describeRefusal, keepsFailures: true});
+}
 
-  /**
-   * @param {'DecideApproval' | 'DecideWithdrawal'} method
-   * @param {object} key Names the withdrawal or the approval.
-   * @param {string} subject Describes it.
-   * @param {[label: string, state: string, isDisabled?: boolean][]} choices
-   */
-  createButtons(method, key, subject, choices) {
-    const mayDecide = isOperator() && (session.identity.permissions ?? []).includes('funds');
-    return mayDecide ? createElement('span', {class: 'row'}, ...choices.map(([label, state, isDisabled]) =>
-      createButton(`${label}:${Object.values(key).join(':')}`, label,
-        () => this.#sendDecision(method, {...key, state}, `${label} ${subject}`), isDisabled))) : undefined;
-  }
+export function openApprovalPanel() {
+  return WritePanel.openPanel('approvals', {describeResult: describeApprovalDecision, describeRefusal, keepsFailures: true});
 }
 
 /**
- * @param {string} name
- * @param {string} title
- * @param {Child[]} filters
- * @param {(panel: DecisionPanel) => Promise<Child>} renderCard
- * @returns {Page}
+ * A refresh keeps a button's first listener, so its name has all that the listener depends on.
+ * @param {WritePanel} panel
+ * @param {'DecideApproval' | 'DecideWithdrawal'} method
+ * @param {object} key Names the withdrawal or the approval.
+ * @param {string} subject Describes it.
+ * @param {{label: string, state: string, isDisabled?: boolean, warning?: string}[]} choices
  */
-function createDecisionPage(name, title, filters, renderCard) {
-  const panel = new DecisionPanel();
+function createDecisionButtons(panel, method, key, subject, choices) {
+  return isOperator() && hasPermission('funds') && createElement('span', {class: 'row'}, ...choices.map(({label, state, isDisabled, warning}) =>
+    createButton(`${label}:${JSON.stringify([key, subject, warning])}`, label, () => panel.startWrite(method,
+      {...key, state, requestId: crypto.randomUUID()}, `${label} ${subject}`, {warning}), isDisabled)));
+}
+
+/** @param {WritePanel} panel @param {string} title @param {Child[]} filters @param {() => Promise<Child>} renderCard @returns {Page} */
+function createDecisionPage(panel, title, filters, renderCard) {
   return {
     title,
     // No row may move under the pointer.
     isSnapshot: true,
-    controls: [createElement('section', {id: name}, createHeading(title, ...filters), panel.element)],
-    sections: [async () => [await renderCard(panel)]],
+    controls: [createElement('section', {class: 'pinned'}, createHeading(title, ...filters), panel.element)],
+    sections: [async () => [createElement('div', {class: 'wrapping'}, await renderCard())]],
   };
 }
 
@@ -91,17 +84,29 @@ function createWrappedText(text) {
   return createElement('span', {class: 'long-id'}, text);
 }
 
+/** @param {Withdrawal} withdrawal @param {Approval[]} approvals */
+function createWithdrawalDecision({ledger, participant, id, amount, beneficiary, payoutTotal}, approvals) {
+  if (payoutTotal !== '0') {
+    return 'The vault pays it.';
+  }
+  const isVoidPending = approvals.some((approval) => approval.kind === 'ACTION_KIND_VOID_WITHDRAWAL' &&
+    approval.ledger === ledger && approval.participant === participant && approval.writeId === id);
+  return [createDecisionButtons(openWithdrawalPanel(), 'DecideWithdrawal', {ledger, participant, id},
+    `the payout ${id} of ${formatMoney(ledger, amount)} from ${participant} to ${beneficiary}`, [
+      {label: 'Confirm', state: 'WITHDRAWAL_STATE_CONFIRMED', warning: isVoidPending ? 'An operator has asked to void it. This overrules that request.' : ''},
+      {label: 'Void', state: 'WITHDRAWAL_STATE_VOIDED', isDisabled: isVoidPending},
+    ]), isVoidPending && createBadge('warning', 'void awaits approval')];
+}
+
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createWithdrawalsPage(parameters) {
-  const page = 'withdrawals';
+  const [page, ledgerFilter] = ['withdrawals', Number(parameters.get('ledger'))];
   const filters = [createParticipantFilter(page, parameters), createLedgerFilter(page, parameters)];
-  return createDecisionPage(page, getListTitle('Pending withdrawals', parameters), filters, async (panel) => {
-    const response = await readListPage('ListWithdrawals',
-      {...getListRequest(parameters), ledger: Number(parameters.get('ledger'))});
-    /** @param {Withdrawal} withdrawal */
-    const createDecision = ({ledger, participant, id, amount, beneficiary, payoutTotal}) => payoutTotal !== '0'
-      ? 'The vault pays it.' : panel.createButtons('DecideWithdrawal', {ledger, participant, id}, `the payout of ${formatMoney(ledger, amount)} from ${participant} to ${beneficiary}`,
-      [['Confirm', 'WITHDRAWAL_STATE_CONFIRMED'], ['Void', 'WITHDRAWAL_STATE_VOIDED']]);
+  return createDecisionPage(openWithdrawalPanel(), getListTitle('Pending withdrawals', parameters), filters, async () => {
+    const [response, {approvals}] = await Promise.all([
+      readListPage('ListWithdrawals', {...getListRequest(parameters), ledger: ledgerFilter}),
+      isParticipant() ? {approvals: []} : readListPage('ListApprovals', {ledger: ledgerFilter, limit: MAX_SEARCHED_APPROVAL_COUNT, allowPartial: true}),
+    ]);
     return createPagedCard(`${response.withdrawals.length} shown`, {page, parameters}, response, createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Requested', getCell: ({requestedAtMs}) => formatTime(requestedAtMs)},
@@ -110,39 +115,50 @@ export function createWithdrawalsPage(parameters) {
       {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) => formatMoney(ledger, amount)},
       {title: 'Beneficiary', getCell: ({beneficiary}) => createWrappedText(beneficiary)},
       {title: 'Reference', getCell: ({reference}) => (reference ? createWrappedText(reference) : undefined)},
-      {title: 'Decision', getCell: createDecision},
+      {title: 'Decision', getCell: (withdrawal) => createWithdrawalDecision(withdrawal, approvals)},
     ], response.withdrawals, getEmptyText(response)));
   });
 }
 
-/** @param {Approval} approval */
-function describeWrite({ledger, writeId, details, amendedAmount}) {
-  const parts = [writeId, details, amendedAmount !== '0' && `total ${formatMoney(ledger, amendedAmount)}`];
-  return createWrappedText(parts.filter(Boolean).join(', '));
+/** Warns of a deposit to a name that is no member's, which may be misspelt. @param {Approval} approval */
+async function readMembershipWarning({kind, participant}) {
+  return kind !== 'ACTION_KIND_DEPOSIT' ? '' : callApi('ListMembers', {participant}).then(
+    ({members}) => (members.length > 0 ? '' : `${participant} is no member. Check the spelling.`),
+    () => `It is unknown whether ${participant} is a member.`);
+}
+
+/** @param {Approval & {warning: string}} approval */
+function createApprovalDecision(approval) {
+  const {ledger, id, requester, warning} = approval;
+  const denialReason = (requester.subject === session.identity.subject && 'Another operator must approve your own write.') ||
+    (session.identity.isDelegated && 'A token that another token has issued cannot approve.');
+  const buttons = createDecisionButtons(openApprovalPanel(), 'DecideApproval', {ledger, id},
+    `the request of ${requester.subject} on ledger ${ledger} to ${describeApproval(approval)}`, [
+      {label: 'Approve', state: 'APPROVAL_STATE_APPROVED', isDisabled: Boolean(denialReason), warning},
+      {label: 'Reject', state: 'APPROVAL_STATE_REJECTED'},
+    ]);
+  return buttons ? [buttons, denialReason && createElement('div', {class: 'muted'}, denialReason)] : undefined;
 }
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createApprovalsPage(parameters) {
   const page = 'approvals';
-  return createDecisionPage(page, 'Approvals', [createLedgerFilter(page, parameters)], async (panel) => {
+  return createDecisionPage(openApprovalPanel(), 'Approvals', [createLedgerFilter(page, parameters)], async () => {
     const {pageToken, limit, allowPartial} = getListRequest(parameters);
     const response = await readListPage('ListApprovals',
       {pageToken, limit, allowPartial, ledger: Number(parameters.get('ledger'))});
-    /** @param {Approval} approval */
-    const createDecision = ({ledger, id, kind, amount, requester, details}) => panel.createButtons('DecideApproval', {ledger, id},
-      `${formatEnum(kind)} of ${formatMoney(ledger, amount)} by ${requester.subject}${details ? ` (${details})` : ''}`,
-      [['Approve', 'APPROVAL_STATE_APPROVED', requester.subject === session.identity.subject],
-        ['Reject', 'APPROVAL_STATE_REJECTED']]);
-    return createPagedCard(`${response.approvals.length} shown`, {page, parameters}, response, createTable([
+    const rows = await Promise.all(response.approvals.map(async (approval) => ({...approval, warning: await readMembershipWarning(approval)})));
+    return createPagedCard(`${rows.length} shown`, {page, parameters}, response, createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Requested', getCell: ({requestedAtMs}) => formatTime(requestedAtMs)},
       {title: 'Operator', getCell: ({requester}) => createIdText(requester.subject)},
       {title: 'Action', getCell: ({kind}) => formatEnum(kind)},
       {title: 'Participant', getCell: ({participant}) => (participant ? createParticipantLink(participant) : undefined)},
       {title: 'Counterparty', getCell: ({counterparty}) => (counterparty ? createParticipantLink(counterparty) : undefined)},
-      {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) => formatMoney(ledger, amount)},
-      {title: 'Details', getCell: describeWrite},
-      {title: 'Decision', getCell: createDecision},
-    ], response.approvals, getEmptyText(response)));
+      {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) => (amount === '0' ? undefined : formatMoney(ledger, amount))},
+      {title: 'Details', getCell: (row) => [createWrappedText(describeApproval(row)),
+        row.warning && createElement('div', {class: 'notice warning'}, row.warning)]},
+      {title: 'Decision', getCell: createApprovalDecision},
+    ], rows, getEmptyText(response)));
   });
 }

@@ -2,6 +2,7 @@
 
 import {callApi} from '../api.js';
 import {createCard, createElement, createForm, createHeading, createTable, getFormInput} from '../dom.js';
+import {getErrorCode, getRefusalMessage} from '../errors.js';
 import {describeInvalidAmount, formatAmount, formatEnum, formatMoney, parseAmount} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
 import {isParticipantWith} from '../session.js';
@@ -14,11 +15,16 @@ import {WritePanel, createInput, createLedgerSelect} from '../widgets/write-pane
 function describeMove(result) {
   const {status, reason} = /** @type {Cycle} */ (result);
   if (status === 'CYCLE_STATUS_SETTLED') {
-    return ['good', 'settled'];
+    return ['good', 'settled.'];
   }
   return ['CYCLE_STATUS_REFUSED', 'CYCLE_STATUS_REFUNDED'].includes(status)
-    ? ['bad', `nothing has moved, because ${describeRefusalReason(reason) || 'it was refunded'}`]
-    : ['warning', `${formatEnum(status)}; follow it among your cycles before you request it again`];
+    ? ['bad', `nothing has moved, because ${describeRefusalReason(reason) || 'it was refunded'}.`]
+    : ['warning', `${formatEnum(status)}; follow it among your cycles before you request it again.`];
+}
+
+export function openMovePanel() {
+  return WritePanel.openPanel('liquidity', {describeResult: describeMove, describeRefusal: (error) => ['bad', `refused. ${
+    getErrorCode(error) === 'ERROR_CODE_CURRENCY_MISMATCH' ? 'The two ledgers have different currencies.' : getRefusalMessage(error)}`]});
 }
 
 /** @param {WritePanel} panel @param {HTMLFormElement} form */
@@ -37,7 +43,7 @@ function submitMove(panel, form) {
 }
 
 function createMoveCard() {
-  const panel = WritePanel.openPanel('liquidity', describeMove);
+  const panel = openMovePanel();
   return createCard('Move your cash', null, createForm('move', (form) => submitMove(panel, form),
     createLedgerSelect('fromLedger', 'From ledger'), createLedgerSelect('toLedger', 'To ledger'),
     createInput('amount', 'Amount', {required: '', inputmode: 'decimal'}),

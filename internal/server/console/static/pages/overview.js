@@ -4,7 +4,7 @@ import {createCard, createElement, createLink, createMutedText, createNotice, cr
 import {formatCount, formatDuration, formatList, formatMoney} from '../format.js';
 import {getClusterStatus, monitor} from '../monitor.js';
 import {describeRefusalReason} from '../reasons.js';
-import {isOperator, session} from '../session.js';
+import {hasPermission, isOperator, session} from '../session.js';
 import {createChart} from '../widgets/chart.js';
 import {createFaultControls, renderFaults} from '../widgets/faults.js';
 import {createFinderTable, createLedgerTable, createShardTable, getSupplyGap} from '../widgets/groups.js';
@@ -162,6 +162,6 @@ async function renderCluster(data) {
 
 /** @returns {Page} */
 export function createOverviewPage() {
-  return {title: 'Overview', controls: [session.network.faultInjection && isOperator() && createFaultControls()],
+  return {title: 'Overview', controls: [session.network.faultInjection && isOperator() && hasPermission('admin') && createFaultControls()],
     sections: [renderFaults, renderCluster]};
 }

@@ -12,6 +12,8 @@ import {createTextFilter} from './lists.js';
 
 /** A ledger ends a longer query itself. */
 const PREVIEW_TIMEOUT_MS = 60_000;
+/** The API's maximum for each ledger. */
+const MAX_SHORTFALL_COUNT = 1000;
 
 /** @param {Responses['GetClosePreview']} response */
 function createLedgerTable(response) {
@@ -34,7 +36,7 @@ function createShortfallTable(response) {
     {title: 'Ledger', getCell: ({ledger}) => ledger},
     {title: 'Debtor', getCell: ({participant}) => createParticipantLink(participant)},
     {title: 'Unpaid', isNumeric: true, getCell: ({ledger, unpaidAmount}) => formatMoney(ledger, unpaidAmount)},
-    {title: 'Of which held or suspended', isNumeric: true, getCell: ({ledger, blockedAmount}) => formatAmount(ledger, blockedAmount)},
+    {title: 'Of which blocked', isNumeric: true, getCell: ({ledger, blockedAmount}) => formatAmount(ledger, blockedAmount)},
     {title: 'Not received', isNumeric: true, getCell: ({ledger, unpaidReceivable}) => formatAmount(ledger, unpaidReceivable)},
     {title: 'Unpaid debts', isNumeric: true, getCell: ({unpaidCount}) => formatCount(unpaidCount)},
   ], rows, getEmptyText(response, 'The close would pay every due debt.'));
@@ -42,19 +44,22 @@ function createShortfallTable(response) {
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createShortfallsPage(parameters) {
-  const request = {withoutParticipant: parameters.get('without') ?? '', allowPartial: true};
+  const request = {withoutParticipant: parameters.get('without') ?? '', limit: MAX_SHORTFALL_COUNT, allowPartial: true};
   return {
     title: 'Shortfalls',
     isSnapshot: true,
     controls: [createElement('section', {},
       createHeading('Shortfalls', createTextFilter('shortfalls', parameters, 'without', 'without the member'),
         createButton('refresh', 'Refresh', requestRefresh)),
-      createMutedText('What a close that pays the due debts would do now.'))],
+      createMutedText('What a close that pays the due debts would do now. No funds pay a blocked debt: it is held, a party is ' +
+        'suspended, its debtor has no mandate, or its ledger is paused.'))],
     sections: [async () => {
       // A section that fails is rendered again every 2 s, and each preview reads every due debt.
       const [outcome] = await Promise.allSettled([callApi('GetClosePreview', request, PREVIEW_TIMEOUT_MS)]);
       return outcome.status === 'rejected' ? [createNotice('bad', getErrorMessage(outcome.reason))] : [
-        createCard('Largest shortfalls of each ledger', null, createPartialNotice(outcome.value), createShortfallTable(outcome.value)),
+        createCard('Largest shortfalls of each ledger', null, createPartialNotice({...outcome.value,
+          truncated: outcome.value.ledgers.some(({shortfalls, unpaidDebtorCount}) => shortfalls.length < unpaidDebtorCount)}),
+        createShortfallTable(outcome.value)),
         createCard('Ledgers', null, createLedgerTable(outcome.value)),
       ];
     }],

@@ -1,26 +1,15 @@
 // The list of open trades. Filters and the page token are part of the URL.
 
 import {readListPage} from '../api.js';
-import {createBadge, createElement, createHeading, createIdText, createTable} from '../dom.js';
-import {formatMoney, formatTime, getEnumName} from '../format.js';
+import {createCard, createElement, createHeading} from '../dom.js';
 import {isParticipantWith} from '../session.js';
 import {createPagedCard} from '../widgets/paging.js';
-import {createParticipantLink, getEmptyText} from '../widgets/tables.js';
+import {createPartialNotice, getEmptyText} from '../widgets/tables.js';
 import {createTradeButtons, createTradeCard, openTradePanel} from '../widgets/trade-controls.js';
+import {createTradeTable, listRecentTradeKeys, readClosedTrades} from '../widgets/trade-table.js';
 import {createFilter, createParticipantFilter, getEnumValue, getListRequest, getListTitle} from './lists.js';
 
-/** @import {Page, Trade} from '../types.js' */
-
-/** @param {string} title @param {'first' | 'second'} side */
-function listSideColumns(title, side) {
-  return [
-    {title, getCell: (/** @type {Trade} */ trade) => [createParticipantLink(trade[side].payer),
-      !trade[side].isPosted && createBadge('neutral', 'has yet to post'),
-      trade[side].cancelRequested && createBadge('warning', 'asks to cancel')]},
-    {title: 'Pays', isNumeric: true, getCell: (/** @type {Trade} */ {[side]: {ledger, amount}}) =>
-      `${formatMoney(ledger, amount)} on ledger ${ledger}`},
-  ];
-}
+/** @import {Page} from '../types.js' */
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createTradesPage(parameters) {
@@ -32,19 +21,18 @@ export function createTradesPage(parameters) {
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('trades', parameters),
-      createFilter('trades', parameters, 'state', [['', 'any state'], ['unmatched', 'unmatched'], ['matched', 'matched']]))), panel && createTradeCard(panel)],
+      createFilter('trades', parameters, 'state', [['', 'any state'], ['unmatched', 'unmatched'], ['matched', 'matched']]))), panel && createTradeCard(panel),
+    panel && createElement('section', {class: 'pinned'}, panel.element)],
     sections: [async () => {
       const response = await readListPage('ListTrades', request);
-      return [createPagedCard(`${response.trades.length} shown`, {page: 'trades', parameters}, response, createTable([
-        {title: 'Trade', getCell: ({id}) => createIdText(id)},
-        {title: 'State', getCell: ({state}) => createBadge('info', getEnumName(state))},
-        ...listSideColumns('First party', 'first'),
-        ...listSideColumns('Second party', 'second'),
-        {title: 'Settled slices', isNumeric: true, getCell: (trade) => `${trade.settledSliceCount} of ${trade.sliceCount}`},
-        {title: 'Value date', getCell: ({valueDate}) => valueDate || undefined},
-        {title: 'Posted (UTC)', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs).slice(0, 16)},
-        ...panel ? [{title: 'Actions', getCell: (/** @type {Trade} */ trade) => createTradeButtons(panel, trade)}] : [],
-      ], response.trades, getEmptyText(response)))];
+      // Read second, so that a trade that closes meanwhile is in at least one table.
+      const closed = await readClosedTrades(listRecentTradeKeys());
+      return [
+        closed.trades.length + closed.unreachableLedgers.length > 0 && createCard('Your latest trades that have closed', null,
+          createPartialNotice(closed), createTradeTable(closed.trades, '')),
+        createPagedCard(`${response.trades.length} shown`, {page: 'trades', parameters}, response,
+          createTradeTable(response.trades, getEmptyText(response), panel ? (trade) => createTradeButtons(panel, trade) : undefined)),
+      ];
     }],
   };
 }

@@ -2,15 +2,15 @@
 
 import {readListPage} from '../api.js';
 import {
-  createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren,
+  createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren, requestConfirmation,
 } from '../dom.js';
-import {getErrorMessage} from '../errors.js';
+import {getErrorMessage, getRefusalMessage} from '../errors.js';
 import {describeInvalidAmount, formatClock, formatMoney, formatTime, parseAmount} from '../format.js';
 import {requestRefresh} from '../refresh.js';
-import {isParticipant, session} from '../session.js';
+import {hasPermission, isParticipant, session} from '../session.js';
 import {deleteUnfinishedWrite, executeWrite, listUnfinishedWriteKeys, loadUnfinishedWrite} from '../writes.js';
 import {createObligationLink} from './tables.js';
-import {createInput, createUnfinishedWriteControls} from './write-panel.js';
+import {createDateInput, createInput, createUnfinishedWriteControls} from './write-panel.js';
 
 /** @import {Obligation, ObligationKey, Tone} from '../types.js' */
 /** @import {Write} from '../writes.js' */
@@ -27,6 +27,20 @@ const panels = new Map();
 
 /** Shows, on every page, the writes of other pages that are unfinished or whose result the user has not seen. */
 export const writeNotices = createElement('aside', {'aria-live': 'polite'});
+
+/**
+ * Says what a consent lets the debtor do. A lowest total up to the paid part allows a cancellation.
+ * @param {Obligation} obligation
+ * @param {bigint} minAmount
+ * @param {string} latestValueDate
+ */
+function describeConsent({ledger, debtor, amount, settled, valueDate}, minAmount, latestValueDate) {
+  const [total, paid] = [BigInt(amount), BigInt(settled)];
+  const writeOff = minAmount <= paid ? `cancel this debt, which writes off all ${formatMoney(ledger, total - paid)} that are unpaid`
+    : `write off up to ${formatMoney(ledger, total - minAmount)} of the ${formatMoney(ledger, total - paid)} that are unpaid`;
+  return `Let ${debtor} ${writeOff}${latestValueDate > valueDate ? `, and postpone it until ${latestValueDate}` : ''}?` +
+    `${paid > 0n ? `\n\nThe lowest total of ${formatMoney(ledger, minAmount)} includes the ${formatMoney(ledger, paid)} that are paid.` : ''}`;
+}
 
 export class ActionPanel {
   element = createElement('div');
@@ -129,7 +143,7 @@ export class ActionPanel {
     const [outcome] = await Promise.allSettled([attempts]);
     this.#retryController = undefined;
     if (outcome.status === 'rejected') {
-      this.#showResult({tone: 'bad', text: `${progress}: refused. ${getErrorMessage(outcome.reason)}`});
+      this.#showResult({tone: 'bad', text: `${progress}: refused. ${getRefusalMessage(outcome.reason)}`});
     } else if (outcome.value) {
       // A duplicate may describe the obligation as it was.
       this.#obligation = (!outcome.value.duplicate && outcome.value.obligation) || this.#obligation;
@@ -198,8 +212,7 @@ export class ActionPanel {
 
   #createValueDateForm() {
     return createForm('amendment', (form) => this.#submitValueDate(form),
-      createElement('input', {type: 'date', name: 'valueDate', required: '', 'aria-label': 'New value date',
-        ...this.#isBusy && {readonly: ''}}),
+      createDateInput('valueDate', 'New value date', {required: '', ...this.#isBusy && {readonly: ''}}),
       createElement('button', {name: 'amend', 'aria-disabled': String(this.#isBusy)}, 'Set value date'));
   }
 
@@ -212,26 +225,31 @@ export class ActionPanel {
 
   /** An empty input keeps its bound. @param {HTMLFormElement} form */
   #submitConsent(form) {
-    const {amount = '0', valueDate = '', confirmation} = this.#obligation ?? {};
+    const obligation = this.#obligation;
     const text = getFormInput(form, 'minAmount').value.trim();
     const minAmount = /^0+(\.0+)?$/.test(text) ? 0n : parseAmount(this.#key.ledger, text);
-    if (this.#isBusy || !confirmation) {
+    if (this.#isBusy || !obligation?.confirmation) {
       return;
     }
+    const {amount, valueDate, confirmation} = obligation;
+    const lowestTotal = minAmount ?? BigInt(confirmation.minAmount);
+    const latestValueDate = getFormInput(form, 'latestValueDate').value || confirmation.latestValueDate;
     if (text !== '' && minAmount === undefined) {
       this.#showNotice('bad', describeInvalidAmount(this.#key.ledger, text));
-      return;
+    } else if (lowestTotal > BigInt(amount)) {
+      this.#showNotice('bad', `The lowest total cannot be above the debt’s total of ${formatMoney(this.#key.ledger, amount)}.`);
+    } else if (latestValueDate !== '' && latestValueDate < valueDate) {
+      this.#showNotice('bad', `The latest value date cannot be before the debt’s value date, ${valueDate}.`);
+    } else if (requestConfirmation(describeConsent(obligation, lowestTotal, latestValueDate))) {
+      form.reset();
+      this.#startWrite('ConfirmObligation', {amount, valueDate, minAmount: String(lowestTotal), latestValueDate});
     }
-    const latestValueDate = getFormInput(form, 'latestValueDate').value || confirmation.latestValueDate;
-    form.reset();
-    this.#startWrite('ConfirmObligation',
-      {amount, valueDate, minAmount: String(minAmount ?? confirmation.minAmount), latestValueDate});
   }
 
   #createConsentForm() {
     return createForm('consent', (form) => this.#submitConsent(form),
       createInput('minAmount', 'Lowest total', {inputmode: 'decimal'}),
-      createInput('latestValueDate', 'Latest value date', {type: 'date'}),
+      createDateInput('latestValueDate', 'Latest value date'),
       createElement('button', {name: 'consent', 'aria-disabled': String(this.#isBusy)}, 'Consent to this change'));
   }
 
@@ -244,14 +262,15 @@ export class ActionPanel {
     const isCurrent = (expectedHeld === undefined || (isOpen && expectedHeld === isHeld)) &&
       (expectedDate === undefined || (isOpen && expectedDate === obligation.valueDate));
     const notice = isCurrent ? this.#notice : undefined;
-    const card = isParticipant() && (isOpen || notice) && createCard('Actions', null,
-      isOpen && createElement('div', {class: 'row'},
-        isDebtor && this.#createPaymentForm(),
+    const [mayPay, mayChange] = [isDebtor && hasPermission('funds'), hasPermission('post')];
+    const card = isParticipant() && ((isOpen && (mayPay || mayChange)) || notice) && createCard('Actions', null,
+      isOpen && createElement('div', {class: 'row'}, mayPay && this.#createPaymentForm(), ...mayChange ? [
         createButton('hold', 'Hold', () => this.#startWrite('HoldObligation', {release: false}), isBusy || isHeld),
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
           isBusy || !isHeld),
         isDebtor ? this.#createValueDateForm() : this.#createConfirmButton(obligation),
-        !isDebtor && Boolean(obligation.confirmation) && this.#createConsentForm()),
+        !isDebtor && Boolean(obligation.confirmation) && this.#createConsentForm(),
+      ] : []),
       // The notice changes its height, so no control follows it.
       createUnfinishedWriteControls(this.#key, this.#retryController,
         {stop: () => this.#stopRetries(), repeat: () => this.#repeatWrite(), discard: () => this.#discardWrite()}),
