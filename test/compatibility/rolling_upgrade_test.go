@@ -1,6 +1,7 @@
 package compatibility_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/lab/commands"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster"
@@ -38,6 +40,8 @@ type upgradeFixture struct {
 	operator *client.Client
 	// executable is the path from which the supervisor starts each node.
 	executable string
+	// directory is empty on separate machines.
+	directory string
 	// postedCount is the number of cycles whose debts are acknowledged.
 	postedCount atomic.Int64
 	stopLoad    func()
@@ -64,6 +68,15 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	ctx, currentBinary := t.Context(), requireValue(os.Executable())(t)
 	f := startUpgradeFixture(t, previousBinary)
 	f.requireService("previous-")
+	// That release would ignore the flag, and order a second payout.
+	var output bytes.Buffer
+	arguments := []string{
+		"withdrawal", "request", "--cluster", f.directory, "--ledger", "1", "--participant", formatLoadMember(0),
+		"--amount", "1", "--beneficiary", "iban", "--request-id", "paid", "--already-paid",
+	}
+	if status := commands.Run(arguments, nil, &output, &output); status == 0 || !strings.Contains(output.String(), "finish-upgrade") {
+		t.Errorf("status=%d and output=%q, expected a refusal of --already-paid", status, &output)
+	}
 
 	f.installBinary(currentBinary)
 	f.killNodes(func(id config.NodeID) bool { return id.Role != config.RoleLedger })
@@ -114,7 +127,7 @@ func (f *upgradeFixture) requireCompleteHistory() {
 
 func startUpgradeFixture(t *testing.T, previousBinary string) *upgradeFixture {
 	directory := t.TempDir()
-	f := &upgradeFixture{t: t, executable: filepath.Join(t.TempDir(), "cervane")}
+	f := &upgradeFixture{t: t, directory: directory, executable: filepath.Join(t.TempDir(), "cervane")}
 	// A symbolic link would not do, because the supervisor resolves its own path.
 	require.NoError(t, exec.Command("cp", previousBinary, f.executable).Run())
 	arguments := []string{"cluster", "up", directory, "--json"}

@@ -146,3 +146,27 @@ func TestRoutineDebtIsNotPaidBeforeUrgentOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
 }
+
+func TestAmendmentDoesNotReleaseAHold(t *testing.T) {
+	h := newTestHistory()
+	cycle := h.prepareCycle("c", 1, 2, 3)
+	state := h.ledgers[1].obligations["c-0"]
+	state.HeldByCreditor = true
+	h.addObligationEvent(1, pb.ObligationAction_OBLIGATION_ACTION_HELD, state)
+	state.HeldByCreditor = false
+	h.addAmendment(1, "c-0", state.Amount)
+	h.moveAllLegs(cycle, pb.LegReserved)
+	h.assertVerdict(t, "debt")
+}
+
+func TestReleaseDoesNotAdvanceTheDueTime(t *testing.T) {
+	h := newTestHistory()
+	cycle := h.prepareCycle("c", 1, 2, 3)
+	state := h.ledgers[1].obligations["c-0"]
+	state.DueAtMs = h.nowMS + 3_600_000
+	h.addAmendment(1, "c-0", state.Amount)
+	state.DueAtMs = 0
+	h.addObligationEvent(1, pb.ObligationAction_OBLIGATION_ACTION_RELEASED, state)
+	h.moveAllLegs(cycle, pb.LegReserved)
+	h.assertVerdict(t, "debt")
+}

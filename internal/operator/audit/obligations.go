@@ -24,10 +24,14 @@ type obligation struct {
 	isDeferred bool
 }
 
-// adoptTerms takes the debt as an event reports it after its change.
+// adoptTerms takes the debt as an event reports it after its change. The hold and the due time come only from the
+// first event, so that a later one cannot drop them unnoticed.
 func (o *obligation) adoptTerms(reported *pb.Obligation) {
+	if !o.hasTerms {
+		o.isHeld, o.dueAtMS = reported.HeldByDebtor || reported.HeldByCreditor, reported.DueAtMs
+	}
 	o.hasTerms, o.isUrgent, o.valueDate = true, reported.Urgent, parseDateNumber(reported.ValueDate)
-	o.isHeld, o.dueAtMS, o.isDeferred = reported.HeldByDebtor || reported.HeldByCreditor, reported.DueAtMs, false
+	o.isDeferred = false
 	if o.deadlineMS = reported.DeadlineMs; reported.DeadlineMissed {
 		o.deadlineMS = 0
 	}
@@ -90,7 +94,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
 	case writeAmendment:
-		state.amount = applied.amount
+		state.amount, state.dueAtMS = applied.amount, reported.DueAtMs
 	default:
 		state.amount, state.cancelled = state.pending+state.settled, true
 	}

@@ -60,6 +60,7 @@ func (l *ledgerAudit) observePaymentOrHold(event *pb.ObligationEvent, progress *
 		return
 	}
 	state.adoptTerms(reported)
+	state.isHeld = reported.HeldByDebtor || reported.HeldByCreditor
 	state.isConfirmed = reported.Confirmation != nil
 	l.storeObligation(key, state, reported.Debtor, reported.Id, progress)
 }

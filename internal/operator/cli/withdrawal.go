@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +60,9 @@ func newWithdrawalRequestCommand(connection *connectionFlags) *cobra.Command {
 			if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
 				return err
 			}
+			if err := checkAlreadyPaidSupported(s, request); err != nil {
+				return err
+			}
 			result, err := s.api.RequestWithdrawal(s.ctx, request)
 			return reportWithdrawalWrite(s, requestID, result, err, requestID.classifyDuplicate)
 		})
@@ -70,6 +75,20 @@ func newWithdrawalRequestCommand(connection *connectionFlags) *cobra.Command {
 	markFlagsRequired(command, "beneficiary")
 	requestID = addRequestIDFlag(command, "request-id")
 	return command
+}
+
+// checkAlreadyPaidSupported keeps a gateway of release 0.5.0, which ignores is_already_paid, from ordering a second payout.
+func checkAlreadyPaidSupported(s *session, request *pb.WithdrawalRequest) error {
+	if !request.IsAlreadyPaid {
+		return nil
+	}
+	cluster, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+	if err == nil && !slices.ContainsFunc(cluster.Ledgers, func(info *pb.LedgerInfo) bool {
+		return info.Status.GetLedger() == request.Ledger && info.Status.GetFirstVersion8Cursor() != 0
+	}) {
+		return fmt.Errorf(`--already-paid needs ledger=%d to answer, and to have finished the upgrade with "cervane cluster finish-upgrade"`, request.Ledger)
+	}
+	return err
 }
 
 func newWithdrawalListCommand(connection *connectionFlags) *cobra.Command {
