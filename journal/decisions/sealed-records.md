@@ -41,16 +41,22 @@ In E1, A shuts down and reboots, B runs and C is silent. In E2, A shuts down, st
 A and B see the same. So if A may resume with B alone after a reboot, it may never resume with C alone, **not even from its memory**. Each shutdown can favour one peer.
 
 While both peers run, that choice would lose as much as it gains, and would break the rule that restarts of processes stop no connected majority. So A seals only if C has confirmed nothing
-for 1.8 s, and only on a signal: `cluster restart` seals nothing. The delay also keeps the stop of a whole cluster from sealing.
+for 1.8 s. The delay also keeps the stop of a whole cluster from sealing.
+
+The first version sealed on every `SIGTERM`, and [broke that rule](../bugs/machines/graceful-stop-fences-majority.md) all the same. A now also requires that
+`systemctl is-system-running` prints `stopping`. Its memory is then lost anyway, so the seal takes nothing away. Any other answer, or none within 1 s, leaves the record as it is.
+A second unit that stops only at a shutdown would avoid D-Bus, but existing machines would have to install it. Without any sealing, each planned reboot beside a failed machine stops the group.
 
 ## Cost
 
-- After a sealing shutdown A needs B. If B fails and C returns while A is down, the group waits for B or the operator. Before, it continued unless A's machine had rebooted.
+- After a sealing shutdown A needs B. That is a loss only after `systemctl soft-reboot`, which keeps the memory.
+- A machine without systemd, or a container, seals nothing. The tests use a mock of `systemctl`; no real shutdown was run.
 - One synced write at such a shutdown. Sealing needs state-machine version 8, because an earlier guarantor would confirm nothing. A moved record needs the new daemon on both machines.
 
 ## Still open
 
 - A crash or a power cut leaves no sealed record, and neither does a shutdown before the peer's failure. Two machines that are down together confirm nothing for each other.
+- The copy has no peers' IDs, so A cannot confirm a guarantor whose process restarts during the reboot. That group awaits C.
 - The same holds while a successor has yet to complete its survey. The replaced machine's return, or a decision, ends it.
 - `accept-loss --without` the guarantor lets A run unheard. If A's disk then returns to that shutdown, the guarantor returns with its memory, and C is silent, only the witnesses show the later commits. The model has no acceptance.
 

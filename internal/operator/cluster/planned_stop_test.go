@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,8 +67,34 @@ func TestOnlyControllerPassesItsKeysToItsTarget(t *testing.T) {
 	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
 }
 
+// mockSystemState replaces systemctl for the processes that start later. Like the original, it fails unless state is "running".
+func mockSystemState(t *testing.T, state string) {
+	t.Helper()
+	directory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = is-system-running ] && echo %[1]s && [ %[1]s = running ]\n", state)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "systemctl"), []byte(script), 0o700))
+	t.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH"))
+}
+
+func TestReplicaResumesWithEitherPeerAfterItsDaemonHasStopped(t *testing.T) {
+	mockSystemState(t, "degraded")
+	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "gateway_count=3")
+	depositOnFirstLedger(t, api, "first")
+	started.KillMachine(started.GetHost("3"))
+	waitForMachine(t, started, "3", func(machine *pb.MachineInfo) bool { return machine.SilentMs >= 3_000 })
+	started.ShutDownMachine(started.GetHost("1"))
+	requireNoError(t, started.StartMachine(started.GetHost("3")))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t), firstLedgerIDs[1:]...))
+	started.KillMachine(started.GetHost("2"))
+	requireNoError(t, started.StartMachine(started.GetHost("1")))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t), firstLedgerIDs[0], firstLedgerIDs[2]))
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}
+
 func TestMachineRebootsAfterAShutdownWhileAnotherIsDown(t *testing.T) {
-	t.Parallel()
+	mockSystemState(t, "stopping")
 	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "gateway_count=3")
 	depositOnFirstLedger(t, api, "first")
 	started.KillMachine(started.GetHost("3"))

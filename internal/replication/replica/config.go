@@ -140,6 +140,8 @@ type Config struct {
 	// RecordPath, unless empty, is where the member keeps its core.VotingRecord. It must be in memory, so that it cannot
 	// be rolled back with a disk.
 	RecordPath string
+	// IsMachineShuttingDown, which may be nil, reports during Stop whether the file at RecordPath is about to be lost.
+	IsMachineShuttingDown func() bool
 	// Successors may be nil if no member is ever replaced.
 	Successors Successors
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.

@@ -43,8 +43,6 @@ type Node struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 	done    chan struct{}
-	// isShutdown is set by StopForShutdown.
-	isShutdown atomic.Bool
 	// err is the failure that stopped the member. It is set before done closes.
 	err error
 
@@ -309,7 +307,7 @@ func (n *Node) shutDown() {
 	if n.quarantineIfCorrupt(cause) && errors.Is(cause, core.ErrSupersededHistory) {
 		n.discardSupersededBounds()
 	}
-	if errors.Is(cause, errStopped) && n.isShutdown.Load() {
+	if errors.Is(cause, errStopped) {
 		closeErr = errors.Join(closeErr, n.sealVotingRecord())
 	}
 	n.err = errors.Join(closeErr, n.records.closeFile())

@@ -19,20 +19,17 @@ func (c *Config) getSealedRecordPath() string {
 	return filepath.Clean(c.Directory) + sealedRecordSuffix
 }
 
-// StopForShutdown is Stop for a member whose machine may reboot next.
-func (n *Node) StopForShutdown() error {
-	n.isShutdown.Store(true)
-	return n.Stop()
-}
-
-// sealVotingRecord follows the end of every worker.
+// sealVotingRecord follows the end of every worker. It keeps a record that stays in memory, because any majority
+// confirms that one, but only its guarantors confirm a sealed one.
 func (n *Node) sealVotingRecord() error {
 	n.coreMutex.Lock()
-	defer n.coreMutex.Unlock()
 	record, isSealed := n.core.SealRecord()
-	if !isSealed || n.records == nil {
+	n.coreMutex.Unlock()
+	if !isSealed || n.records == nil || n.config.IsMachineShuttingDown == nil || !n.config.IsMachineShuttingDown() {
 		return nil
 	}
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
 	// The record in memory loses its ID first. A run with that ID would outdate the copy without a guarantor's knowledge.
 	record.Generations = n.generations
 	if err := n.records.writeReplicaRecord(record); err != nil {

@@ -59,9 +59,6 @@ type Environment struct {
 	stageSources   []func() []stage.Load
 	isStarted      atomic.Bool
 
-	// isTerminated is set before the shutdown hooks run, if the process is ending on a signal.
-	isTerminated bool
-
 	mutex         sync.Mutex
 	clients       map[config.NodeID]*replica.Client
 	shutdownHooks []func() error

@@ -87,7 +87,7 @@ func runEnvironment(ctx context.Context, options Options) error {
 	}
 	<-environment.ctx.Done()
 	failure := context.Cause(environment.ctx)
-	if environment.isTerminated = ctx.Err() != nil; environment.isTerminated || errors.Is(failure, errStopRequested) {
+	if ctx.Err() != nil || errors.Is(failure, errStopRequested) {
 		failure = nil
 	}
 	return errors.Join(failure, environment.shutDown())

@@ -52,7 +52,7 @@ func (e *Environment) StartReplica(
 		}
 	}
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
-	replicaConfig.Migration = migration
+	replicaConfig.Migration, replicaConfig.IsMachineShuttingDown = migration, e.isMachineShuttingDown
 	member, err := replica.Start(replicaConfig)
 	if err != nil {
 		return nil, err
@@ -66,12 +66,7 @@ func (e *Environment) StartReplica(
 	}
 	member.Register(e.Server)
 	e.addStages(member.ListStages)
-	e.OnShutdown(func() error {
-		if e.isTerminated {
-			return member.StopForShutdown()
-		}
-		return member.Stop()
-	})
+	e.OnShutdown(member.Stop)
 	e.Go("replica", func(ctx context.Context) error {
 		select {
 		case <-member.Done():

@@ -5,6 +5,7 @@
 - [The upgrade left the daemons on the previous release](daemons-stay-old.md)
 - [A drain took every spare](drain-takes-every-spare.md)
 - [A gateway that started during an outage never learnt new addresses](gateway-keeps-old-addresses.md)
+- [A graceful stop of a daemon left a connected majority fenced](graceful-stop-fences-majority.md)
 - [The only controller deleted the keys when its replica moved](moved-controller-deletes-keys.md)
 - [A cycle on an added ledger had no outcome after an interrupted addition](no-link-to-added-ledger.md)
 - [The status advised an `accept-loss --without` that was refused](status-advises-refused-command.md)

@@ -1984,7 +1984,7 @@ type MemberReport struct {
 	IsRecordCurrent bool `protobuf:"varint,46,opt,name=is_record_current,json=isRecordCurrent,proto3" json:"is_record_current,omitempty"`
 	// Set in an answer: the asker has had no other voting record, as far as the sender has heard, since that of the question.
 	ConfirmsRecord bool `protobuf:"varint,47,opt,name=confirms_record,json=confirmsRecord,proto3" json:"confirms_record,omitempty"`
-	// Set in a question: the ID that the sender's record had until a shutdown, at which the receiver was one of its guarantors.
+	// The ID that the sender's record had until a shutdown, at which the receiver was one of its guarantors.
 	SealedRecordId uint64 `protobuf:"fixed64,81,opt,name=sealed_record_id,json=sealedRecordId,proto3" json:"sealed_record_id,omitempty"`
 	// Set in an answer: the sender's log, less the entries that it has not written and that no leader can count.
 	RetainedTerm  *uint64 `protobuf:"varint,48,opt,name=retained_term,json=retainedTerm,proto3,oneof" json:"retained_term,omitempty"`

@@ -24,10 +24,11 @@ const (
 
 // serviceTemplate takes the command, the machine's directory, the result of buildHomeProtection and the data directory.
 // With KillMode=mixed only the daemon gets SIGTERM, and stops its nodes gracefully.
+// They ask systemd over D-Bus whether the machine is shutting down, so dbus.service must stop later.
 const serviceTemplate = `[Unit]
 Description=Cervane machine
 Wants=network-online.target time-sync.target
-After=network-online.target time-sync.target
+After=network-online.target time-sync.target dbus.service
 StartLimitIntervalSec=0
 
 [Service]

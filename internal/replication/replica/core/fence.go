@@ -192,6 +192,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			HasInitializedClock: c.isClockInitialized,
 
 			RecordId:        c.voting.id,
+			SealedRecordId:  c.getSealedRecordID(asker),
 			IsRecordCurrent: c.isRecordCurrent(),
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
 			HasRecordedLog:  asker.isRecordCovered,

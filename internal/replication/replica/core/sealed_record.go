@@ -38,7 +38,7 @@ func (c *Core) getPendingSeal() Seal {
 	return c.config.VotingRecord.Seal
 }
 
-// getSealedRecordID returns pb.MemberReport.SealedRecordId for a question to receiver.
+// getSealedRecordID returns pb.MemberReport.SealedRecordId for a report to receiver.
 func (c *Core) getSealedRecordID(receiver *peer) uint64 {
 	if seal := c.getPendingSeal(); seal.Guarantors.hasMember(receiver.id) {
 		return seal.RecordID

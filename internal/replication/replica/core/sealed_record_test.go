@@ -119,6 +119,22 @@ func TestMemberRebootsAfterAShutdownBeforeASuccessorsSurvey(t *testing.T) {
 	g.expectServing(1, g.members...)
 }
 
+// The first report of member 1 that reaches its guarantor is an answer.
+func TestGuarantorAcceptsASealInAnAnswer(t *testing.T) {
+	g := startRecordingGroupAtVersion(t, machine.VersionSealedRecords)
+	g.crashMember(g.members[2])
+	g.runFor(longAbsence)
+	disk, sealed := g.shutDownMember(g.members[0])
+	hasAnswered := false
+	g.observe = func(message Message) bool {
+		hasAnswered = hasAnswered || message.From == 1 && message.Report.GetIsAnswer()
+		return message.From != 1 || hasAnswered
+	}
+	g.bootMember(1, disk, sealed)
+	g.runFor(longAbsence)
+	g.requireNoError(g.checkCommit(g.members[:2]...))
+}
+
 func TestDelayedReportRevivesNoSealedRecord(t *testing.T) {
 	other := &peer{recordID: 7}
 	other.observeRecordID(&pb.MemberReport{RecordId: 8, SealedRecordId: 7})
