@@ -71,7 +71,7 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	// That release would ignore the flag, and order a second payout.
 	var output bytes.Buffer
 	arguments := []string{
-		"withdrawal", "request", "--cluster", f.directory, "--ledger", "1", "--participant", formatLoadMember(0),
+		"withdrawal", "request", formatLoadMember(0), "--cluster", f.directory, "--ledger", "1",
 		"--amount", "1", "--beneficiary", "iban", "--request-id", "paid", "--already-paid",
 	}
 	if status := commands.Run(arguments, nil, &output, &output); status == 0 || !strings.Contains(output.String(), "finish-upgrade") {

@@ -135,6 +135,9 @@ func TestRoutineDebtIsNotPaidBeforeUrgentOne(t *testing.T) {
 			debt.Urgent = true
 			testCase.change(debt)
 		})
+		if name == "held" {
+			h.addDebtEvent(pb.ObligationAction_OBLIGATION_ACTION_HELD, testCase.change)
+		}
 		debt := h.ledgers[1].obligations["routine"]
 		debt.Settled, h.ledgers[1].getAccount("alice").Balance, h.ledgers[1].getAccount("bob").Balance = testAmount, 0, testAmount
 		transfer := &pb.TransferEvent{

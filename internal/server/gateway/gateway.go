@@ -172,7 +172,7 @@ func New(config Config) (*Gateway, error) {
 	g.adminService = admin.NewService(admin.Config{
 		Cluster: config.Cluster, GetCluster: config.GetCluster, GetSettings: config.GetSettings,
 		HasRefundGuard: hasRefundGuard, FaultInjector: config.FaultInjector, Logger: config.Logger,
-		ReadMachineReport: config.ReadMachineReport, QueueActions: g.actionService.AddBatch,
+		ReadMachineReport: config.ReadMachineReport, QueueActions: g.AddBatch,
 	}, groups, g.finderService)
 	return g, nil
 }
