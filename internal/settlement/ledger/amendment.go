@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
@@ -71,13 +72,32 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
-	if target == nil {
-		if repeated := l.repeatCancellation(command.Debtor, command.Id); repeated != nil {
+	parts := l.listChangeableParts(command.Debtor, command.Id)
+	if len(parts) == 0 {
+		if repeated := l.repeatCancellation(command.Debtor, l.listDebtParts(command.Debtor, command.Id)[0].id); repeated != nil {
 			return repeated
 		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
+	for _, part := range parts {
+		if rejection := l.checkCancellation(command, part); rejection != nil {
+			return rejection
+		}
+	}
+	result := accepted
+	for _, part := range slices.Backward(parts) {
+		l.changeObligation(part, debts.Change{
+			Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator,
+			SetFlags: debts.FlagCancelRequested,
+		})
+		result = l.reportObligation(part)
+		l.storeCancelled(result.Obligation)
+	}
+	return result
+}
+
+func (l *Ledger) checkCancellation(command *pb.CancelObligationCommand, part debts.Ref) *pb.LedgerResult {
+	target := part.GetRecord()
 	if rejection := l.checkDebtUnawaited(target); rejection != nil {
 		return rejection
 	}
@@ -88,16 +108,7 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		return rejectDisputed(command.Debtor, command.Id)
 	}
 	// A pending part is written off too if its leg is released.
-	if rejection := l.checkConfirmedBounds(found, target.GetSettled(), 0); rejection != nil {
-		return rejection
-	}
-	l.changeObligation(found, debts.Change{
-		Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator,
-		SetFlags: debts.FlagCancelRequested,
-	})
-	result := l.reportObligation(found)
-	l.storeCancelled(result.Obligation)
-	return result
+	return l.checkConfirmedBounds(part, target.GetSettled(), 0)
 }
 
 // isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.

@@ -65,6 +65,17 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	case stored != nil && computeWriteDigest(stored.Command) != computeWriteDigest(command):
 		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
+	case stored != nil && l.hasPaidFlag(command) && !l.hasPaidFlag(stored.Command) && !isOvertaking:
+		if l.isActorDelegated {
+			return &pb.LedgerResult{Error: newDelegationError("replace a write that awaits an approval")}
+		}
+		// The stored withdrawal would be paid again. Its request ID stays unused for command.
+		replaced := proto.CloneOf(stored.Approval)
+		replaced.State, replaced.Operator = pb.ApprovalRejected, l.describeActor().Subject
+		replaced.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"operator=%q has replaced the write of approval_id=%s with one that has is_already_paid", replaced.Operator, replaced.Id)
+		l.endApproval(replaced)
+		approval, _ = l.describeWrite(command)
 	case stored != nil:
 		return l.reportPendingApproval(stored.Approval)
 	case isOvertaking:
@@ -176,10 +187,14 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 	if decided.Error.GetRetryable() {
 		return &pb.LedgerResult{Error: decided.Error}
 	}
+	l.endApproval(decided)
+	return &pb.LedgerResult{Approval: decided}
+}
+
+func (l *Ledger) endApproval(decided *pb.Approval) {
 	l.approvals.RemoveItem(decided.Id)
 	l.storeMessage(l.buildKey(keyApproval, decided.Id), decided)
 	l.emitApproval(decided)
-	return &pb.LedgerResult{Approval: decided}
 }
 
 // executeDecidedWrite is applyStoredWrite, and adds the result to decided. A payment in full pays what is left by now.

@@ -20,6 +20,11 @@ func (l *Ledger) getApprovalID(command *pb.LedgerCommand) string {
 	switch post, trade := command.GetPost(), command.GetPostTrade(); {
 	case post != nil:
 		return getPostApprovalID(post.Debtor, post.Id, post.Attempt)
+	case command.GetTransfer() != nil && l.version >= machine.VersionStatedPayouts && l.approvals.FindItem(formatApprovalID(owner, requestID)) == nil:
+		// A second operator may have reviewed the withdrawal without is_already_paid.
+		if paidID := formatApprovalID(owner, requestID+"\x00\x00\x00paid"); l.hasPaidFlag(command) || l.approvals.FindItem(paidID) != nil {
+			return paidID
+		}
 	case trade != nil:
 		owner, requestID = trade.Party, trade.Counterparty+"\x00\x00"+trade.Id
 		// A rejection uses up only these terms, so others must not get the ID that a second operator has reviewed.
@@ -30,6 +35,11 @@ func (l *Ledger) getApprovalID(command *pb.LedgerCommand) string {
 		}
 	}
 	return formatApprovalID(owner, requestID)
+}
+
+// hasPaidFlag reports whether command is a withdrawal with is_already_paid.
+func (l *Ledger) hasPaidFlag(command *pb.LedgerCommand) bool {
+	return command.GetTransfer().GetIsAlreadyPaid() && l.version >= machine.VersionStatedPayouts
 }
 
 func getPostApprovalID(debtor, id string, attempt uint32) string {
@@ -114,6 +124,9 @@ func (l *Ledger) describeWrite(command *pb.LedgerCommand) (approval *pb.Approval
 			Kind: action.Kind, Participant: action.Participant, Counterparty: action.Counterparty, Amount: source.Amount,
 			WriteId: requestID, Details: describePayout(source.Beneficiary, source.Reference),
 		}
+		if l.hasPaidFlag(command) {
+			approval.Details += " already_paid=true"
+		}
 	case *pb.LedgerCommand_PostTrade:
 		post := kind.PostTrade
 		isUnvalued = true
@@ -158,9 +171,7 @@ func (l *Ledger) describeIndirectWrite(command *pb.LedgerCommand) (approval *pb.
 			approval.Details = "party=" + strconv.Quote(hold.Party)
 		}
 	case *pb.LedgerCommand_ConfirmObligation:
-		change := kind.ConfirmObligation
-		debt, _ := l.findObligation(change.Debtor, change.Id)
-		if bounds := debt.GetConfirmation(); bounds != nil && (change.MinAmount < bounds.MinAmount || swap.FormatDate(change.LatestValueDate) > bounds.LatestValueDate) {
+		if change := kind.ConfirmObligation; l.widensConfirmation(change) {
 			approval = l.describeDebtChange(pb.ActionKind_ACTION_KIND_CONFIRM, change.Debtor, change.Id)
 			approval.Details = fmt.Sprintf("min_amount=%d latest_value_date=%q", change.MinAmount, swap.FormatDate(change.LatestValueDate))
 		}
@@ -199,9 +210,10 @@ func (l *Ledger) describeSettingsChange(command *pb.UpdateSettingsCommand) (appr
 // describeDebtChange has the amount that is unsettled, which is 0 unless the obligation is open.
 func (l *Ledger) describeDebtChange(kind pb.ActionKind, debtor, id string) *pb.Approval {
 	approval := &pb.Approval{Kind: kind, Participant: debtor, WriteId: id}
-	id, _ = l.resolveRemainder(debtor, id)
-	if debt, state := l.findObligation(debtor, id); state == pb.ObligationState_OBLIGATION_STATE_OPEN {
-		approval.Counterparty, approval.Amount = debt.Creditor, debt.Amount-debt.Settled
+	for _, part := range l.listDebtParts(debtor, id) {
+		if debt, state := l.findObligation(debtor, part.id); state == pb.ObligationState_OBLIGATION_STATE_OPEN {
+			approval.Counterparty, approval.Amount = debt.Creditor, approval.Amount+debt.Amount-debt.Settled
+		}
 	}
 	return approval
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -435,4 +436,37 @@ func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
 		err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
 	}
 	knownissue.ExpectFailure(t, "expected the return", err)
+}
+
+func TestPaidWithdrawalPassesASuspensionOnlyDuringARecovery(t *testing.T) {
+	t.Parallel()
+	f, stated := newFundedFixture(t), buildPaidWithdrawal("lost", "alice", "iban", 100)
+	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "suspension", Participant: "alice", Suspended: new(true)})
+	f.asOperator("olga").expectWrite(stated, codePaymentsSuspended)
+	f.expectFunds("alice", 100, 0, 0)
+	f.applyLossEntry(lossEntries["restore"])
+	f.asOperator("olga").expectWrite(stated, codeSuccess)
+}
+
+func TestPaidWithdrawalReplacesThePendingApprovalOfItsRequest(t *testing.T) {
+	t.Parallel()
+	f, stated, request := newFundedFixture(t), buildPaidWithdrawal("lost", "alice", "iban", 80), buildPaidWithdrawal("lost", "alice", "iban", 80)
+	olga, omar := f.asOperator("olga"), f.asOperator("omar")
+	request.IsAlreadyPaid = false
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	replaced := olga.expectWrite(request, codeApprovalPending).Approval
+	f.applyLossEntry(lossEntries["restore"])
+	approval := olga.expectWrite(stated, codeApprovalPending).Approval
+	if !strings.Contains(approval.Details, "already_paid=true") {
+		t.Fatalf("approval={%v}, expected already_paid=true in its details", approval)
+	}
+	f.restartLedger()
+	if repeated := olga.expectWrite(request, codeApprovalPending).Approval; repeated.Id != approval.Id {
+		t.Errorf("approval={%v}, expected id=%s", repeated, approval.Id)
+	}
+	omar.decideApproval(replaced.Id, pb.ApprovalApproved, codeAlreadyDecided)
+	omar.decideApproval(approval.Id, pb.ApprovalApproved, codeSuccess)
+	if withdrawal := olga.expectWrite(stated, codeSuccess).Withdrawal; withdrawal.State != pb.WithdrawalConfirmed {
+		t.Errorf("withdrawal={%v}, expected a confirmed one", withdrawal)
+	}
 }

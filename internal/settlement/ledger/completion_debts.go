@@ -55,8 +55,7 @@ func (l *Ledger) makeDebtsPayable(leg *pb.Leg, hashlock *wire.Hash) *pb.Leg {
 			})
 		}
 		if amount == target.GetAmount() {
-			record.Digest, record.Detail, record.Cursor = uint64(amount), uint32(target.GetCreditor()), l.cursor
-			l.history.PutID(key, record)
+			l.recordCompletedDebt(leg.Payer, allocation.ObligationId, found, amount)
 		}
 	}
 	return leg

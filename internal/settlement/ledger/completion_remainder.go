@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +16,7 @@ import (
 )
 
 // A completed leg can close a debt whose post or raise is lost, and a closed debt cannot open again. So the repeated write
-// opens the unpaid part as a debt of its own, the remainder, to which the later writes with the original ID apply.
+// opens the unpaid part as a debt of its own, the remainder. A write with the original ID names the sum of those parts.
 
 const (
 	// remainderSuffix follows the ID of a debt in that of its remainder.
@@ -24,6 +26,8 @@ const (
 	idCompletedDebt = 'K'
 	// verdictHasRemainder is that of an idCompletedDebt whose remainder is posted.
 	verdictHasRemainder = 1
+	// keyDebtTerms, debtor, ID: a pb.Obligation with the terms that a raise gives to the remainder of that debt.
+	keyDebtTerms = 'D'
 )
 
 // getCompletedDebtKey is the key of the record whose Digest is what lost legs pay of a debt. Its Cursor is that of the
@@ -56,6 +60,9 @@ func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatew
 		return repeated
 	}
 	if post.Amount <= int64(record.Digest) {
+		if l.version >= machine.VersionWaitingLegs && gatewayRejection == nil && l.loadDebtTerms(post.Debtor, post.ID) == nil {
+			l.storeDebtTerms(post.Debtor, post.ID, post.Attributes)
+		}
 		_, state := l.findObligation(post.Debtor, post.ID)
 		return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 	}
@@ -78,7 +85,7 @@ func (l *Ledger) openRemainder(id string, paidAmount int64, remainder *pb.PostCo
 	return result
 }
 
-// findCompletedDebt returns the record of a debt that a lost leg has closed, or that has a remainder and awaits such a leg.
+// findCompletedDebt returns the record of a debt that a lost leg has closed, or that has a remainder.
 func (l *Ledger) findCompletedDebt(debtor, id string) (record machine.IDRecord, isFound bool) {
 	if l.version < machine.VersionWaitingLegs || !l.awaitsCompletion && l.completionEndedAtMS == 0 {
 		return record, false
@@ -86,29 +93,73 @@ func (l *Ledger) findCompletedDebt(debtor, id string) (record machine.IDRecord, 
 	if record, isFound = l.history.GetID(getCompletedDebtKey(debtor, id)); !isFound {
 		return record, false
 	}
-	closed, _ := l.history.GetID(debts.ComputeKey(debtor, id))
-	isClosed := getClosedState(closed) != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED
 	if record.Verdict == verdictHasRemainder {
-		return record, isClosed || l.awaitsCompletion
+		return record, true
 	}
-	return record, isClosed && closed.Cursor == record.Cursor
+	closed, _ := l.history.GetID(debts.ComputeKey(debtor, id))
+	return record, getClosedState(closed) != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED && closed.Cursor == record.Cursor
 }
 
-// resolveRemainder returns the ID of the debt to which a write with id applies, and the part of the total that it lacks.
-func (l *Ledger) resolveRemainder(debtor, id string) (resolvedID string, paidAmount int64) {
+// debtPart is a debt or one of its remainders. precedingAmount is the sum of the earlier parts.
+type debtPart struct {
+	id              string
+	precedingAmount int64
+}
+
+// listDebtParts returns the parts of the debt with id, the last remainder first. An earlier part is open if its leg is
+// awaited, abandoned or of an undone cycle.
+func (l *Ledger) listDebtParts(debtor, id string) []debtPart {
+	parts := []debtPart{{id: id}}
 	for {
-		record, isFound := l.findCompletedDebt(debtor, id)
+		record, isFound := l.findCompletedDebt(debtor, parts[0].id)
 		if !isFound || record.Verdict != verdictHasRemainder {
-			return id, paidAmount
+			return parts
 		}
-		id, paidAmount = appendIDSuffix(id, remainderSuffix), paidAmount+int64(record.Digest)
+		parts = slices.Insert(parts, 0, debtPart{appendIDSuffix(parts[0].id, remainderSuffix), parts[0].precedingAmount + int64(record.Digest)})
 	}
 }
 
-// findChangeableRemainder is findChangeable after resolveRemainder.
-func (l *Ledger) findChangeableRemainder(debtor, id string) (debts.Ref, *debts.Obligation) {
-	id, _ = l.resolveRemainder(debtor, id)
-	return l.findChangeable(debtor, id)
+// listChangeableParts returns what findChangeable finds of listDebtParts.
+func (l *Ledger) listChangeableParts(debtor, id string) (changeable []debts.Ref) {
+	for _, part := range l.listDebtParts(debtor, id) {
+		if found, target := l.findChangeable(debtor, part.id); target != nil {
+			changeable = append(changeable, found)
+		}
+	}
+	return changeable
+}
+
+// isUrgentDebt reports whether the last part of the debt with id is urgent, or the remainder that a raise would open.
+func (l *Ledger) isUrgentDebt(debtor, id string) bool {
+	id = l.listDebtParts(debtor, id)[0].id
+	if debt, state := l.findObligation(debtor, id); state == pb.ObligationState_OBLIGATION_STATE_OPEN {
+		return debt.Urgent
+	}
+	_, isCompleted := l.findCompletedDebt(debtor, id)
+	return isCompleted && l.loadDebtTerms(debtor, id).GetUrgent()
+}
+
+func (l *Ledger) storeDebtTerms(debtor, id string, attributes wire.Attributes) {
+	terms := &pb.Obligation{Reference: attributes.Reference, CounterpartyId: attributes.CounterpartyID, ValueDate: swap.FormatDate(attributes.ValueDate)}
+	attributes.Extension.MergeInto(terms)
+	l.storeMessage(l.buildKey(keyDebtTerms, debtor, id), terms)
+}
+
+// loadDebtTerms returns nil if the terms are lost, or have expired from history.
+func (l *Ledger) loadDebtTerms(debtor, id string) *pb.Obligation {
+	return loadMessage[pb.Obligation](l, l.buildKey(keyDebtTerms, debtor, id))
+}
+
+// recordCompletedDebt lets a later raise open a remainder, if the current entry closes part with paidAmount.
+func (l *Ledger) recordCompletedDebt(debtor, id string, part debts.Ref, paidAmount int64) {
+	key, creditor := getCompletedDebtKey(debtor, id), part.GetRecord().GetCreditor()
+	record, _ := l.history.GetID(key)
+	record.Digest, record.Detail, record.Cursor = uint64(paidAmount), uint32(creditor), l.cursor
+	l.history.PutID(key, record)
+	// A restored debt has its terms only in its repeated post.
+	if _, isRestored := l.history.GetID(getRestoredDebtKey(&wire.Post{Debtor: debtor, ID: id, Creditor: l.accounts.GetName(creditor)})); !isRestored {
+		l.storeDebtTerms(debtor, id, part.GetAttributes())
+	}
 }
 
 // reportCompletedDebt answers a change that a lost leg has overtaken, or returns nil if none has closed the debt.
@@ -122,25 +173,64 @@ func (l *Ledger) reportCompletedDebt(debtor, id string) *pb.LedgerResult {
 
 // amendRemainder returns nil unless findCompletedDebt finds the debt of command.
 func (l *Ledger) amendRemainder(command *pb.AmendCommand) *pb.LedgerResult {
-	record, isFound := l.findCompletedDebt(command.Debtor, command.Id)
-	if !isFound {
+	last := l.listDebtParts(command.Debtor, command.Id)[0]
+	paidAmount := last.precedingAmount
+	record, isCompleted := l.findCompletedDebt(command.Debtor, last.id)
+	if isCompleted {
+		paidAmount += int64(record.Digest)
+	} else if last.id == command.Id {
 		return nil
 	}
-	remainder, hasRemainder := proto.CloneOf(command), record.Verdict == verdictHasRemainder
-	remainder.Id, remainder.Amount = appendIDSuffix(command.Id, remainderSuffix), max(command.Amount-int64(record.Digest), 0)
+	remainder := proto.CloneOf(command)
+	remainder.Id, remainder.Amount = last.id, max(command.Amount-last.precedingAmount, 0)
 	switch {
-	case hasRemainder && command.Amount != 0 && remainder.Amount == 0:
-		return l.cancelObligation(&pb.CancelObligationCommand{Debtor: command.Debtor, Id: remainder.Id, Operator: command.Operator})
-	case hasRemainder:
-		return l.amendObligation(remainder)
-	case remainder.Amount > 0:
+	case command.Amount != 0 && command.Amount < paidAmount:
+		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
+			"amount=%d is below the %d that lost legs have paid of id=%q", command.Amount, paidAmount, command.Id)
+	case isCompleted:
+		return l.amendCompletedDebt(remainder, record)
+	case command.Amount == paidAmount:
+		return l.writeOffRemainder(remainder)
+	}
+	return l.amendObligation(remainder)
+}
+
+// writeOffRemainder reduces the remainder of command to 0. A repetition of a later raise then opens another.
+func (l *Ledger) writeOffRemainder(command *pb.AmendCommand) *pb.LedgerResult {
+	found, target := l.findChangeable(command.Debtor, command.Id)
+	if target != nil && target.GetPending()+target.GetSettled() > 0 {
+		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
+			"amount=0 is below pending=%d plus settled=%d of id=%q", target.GetPending(), target.GetSettled(), command.Id)
+	}
+	result := l.cancelObligation(&pb.CancelObligationCommand{Debtor: command.Debtor, Id: command.Id, Operator: command.Operator})
+	if target != nil && result.Error == nil {
+		l.recordCompletedDebt(command.Debtor, command.Id, found, 0)
+	}
+	return result
+}
+
+// amendCompletedDebt takes a closed debt with record and no remainder. A raise opens one with the debt's terms.
+func (l *Ledger) amendCompletedDebt(command *pb.AmendCommand, record machine.IDRecord) *pb.LedgerResult {
+	terms := cmp.Or(l.loadDebtTerms(command.Debtor, command.Id), &pb.Obligation{})
+	if command.ValueDate != 0 {
+		terms.ValueDate = swap.FormatDate(command.ValueDate)
+	}
+	// storeDebtTerms has formatted the date.
+	valueDate, _ := swap.ParseDate("value_date", terms.ValueDate)
+	if amount := command.Amount - int64(record.Digest); amount > 0 {
 		post := &pb.PostCommand{
-			Debtor: command.Debtor, Id: remainder.Id, Creditor: l.accounts.GetName(int32(record.Detail)), Amount: remainder.Amount,
-			ValueDate: command.ValueDate,
+			Debtor: command.Debtor, Id: appendIDSuffix(command.Id, remainderSuffix), Creditor: l.accounts.GetName(int32(record.Detail)), Amount: amount,
+			ValueDate: valueDate, Reference: terms.Reference, CounterpartyId: terms.CounterpartyId, Urgent: terms.Urgent, DeadlineMs: terms.DeadlineMs,
 		}
 		if result := l.openRemainder(command.Id, int64(record.Digest), post, nil); result.Error != nil {
 			return result
 		}
+		if found, target := l.findChangeable(post.Debtor, post.Id); target != nil && terms.Confirmation != nil {
+			// The closed part covers the confirmed min_amount.
+			l.setConfirmation(found, &pb.Confirmation{LatestValueDate: terms.Confirmation.LatestValueDate}, completionOperator)
+		}
+	} else if command.ValueDate != 0 {
+		l.storeMessage(l.buildKey(keyDebtTerms, command.Debtor, command.Id), terms)
 	}
 	return l.reportCompletedDebt(command.Debtor, command.Id)
 }

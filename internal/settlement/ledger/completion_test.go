@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -374,4 +375,114 @@ func TestRepeatedWritesApplyToTheRemainderOfARestoredDebt(t *testing.T) {
 	if debt := f.getObligation("alice", "invoice.rest"); debt.State != pb.ObligationState_OBLIGATION_STATE_CANCELLED {
 		t.Errorf("remainder={%v}, expected a cancelled one", debt)
 	}
+}
+
+// newFixtureWithRemainder has lost alice's post of 100, of which a leg has paid 60. That leg is completed if isPaid.
+func newFixtureWithRemainder(t *testing.T, post *pb.PostCommand, isPaid bool) *fixture {
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildRestoreDebt("alice", "invoice", "bob", 60))
+	if isPaid {
+		f.expectCompletion(buildLostLegs(buildLastLeg("s", "invoice", 60)), unrefused, false)
+	}
+	f.requireAccepted(finishCompletion)
+	post.Debtor, post.Id, post.Creditor, post.Amount = "alice", "invoice", "bob", cmp.Or(post.Amount, 100)
+	f.requireAccepted(post)
+	f.restartLedger()
+	return f
+}
+
+func (f *fixture) amendInvoice(amount int64, expected pb.ErrorCode) {
+	f.t.Helper()
+	f.expectCode(&pb.AmendCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: "invoice", Amount: amount}, expected)
+}
+
+func TestGuardsApplyToTheRemainderOfADebt(t *testing.T) {
+	t.Parallel()
+	// With an amount of 60, the raise would open the remainder.
+	for _, amount := range []int64{60, 1000} {
+		f := newFixtureWithRemainder(t, &pb.PostCommand{Amount: amount, Urgent: true}, true)
+		f.expectCode(&pb.AmendCommand{RequestId: "raise", Debtor: "alice", Id: "invoice", Amount: 2000, LacksFundsPermission: true}, codeForbidden)
+	}
+	f := newFixtureWithRemainder(t, &pb.PostCommand{}, true)
+	f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "narrow", Creditor: "bob", Debtor: "alice", Id: "invoice", Amount: 100, MinAmount: 100})
+	f.asOperator("olga").expectWrite(buildThreshold(10), codeSuccess)
+	f.asOperator("olga").expectWrite(&pb.ConfirmObligationCommand{
+		RequestId: "wide", Creditor: "bob", Debtor: "alice", Id: "invoice", Amount: 100, MinAmount: 60, Operator: "olga",
+	}, codeApprovalPending)
+}
+
+func TestRepeatedReductionDoesNotLoseTheLaterRaise(t *testing.T) {
+	t.Parallel()
+	for amount, testCase := range map[int64]struct {
+		expectedCode pb.ErrorCode
+		remainderID  string
+	}{50: {pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED, "invoice.rest"}, 60: {codeSuccess, "invoice.rest.rest"}} {
+		f := newFixtureWithRemainder(t, &pb.PostCommand{Reference: "order"}, true)
+		f.amendInvoice(amount, testCase.expectedCode)
+		f.amendInvoice(200, codeSuccess)
+		if debt := f.getObligation("alice", testCase.remainderID); debt.GetAmount() != 140 || debt.GetReference() != "order" {
+			t.Errorf("remainder={%v} after amount=%d, expected amount=140 and the reference", debt, amount)
+		}
+	}
+}
+
+func TestWritesApplyToBothOpenPartsOfARestoredDebt(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithRemainder(t, &pb.PostCommand{}, false)
+	expectParts := func(description string, isExpected func(*pb.Obligation) bool) {
+		t.Helper()
+		for _, id := range []string{"invoice", "invoice.rest"} {
+			if debt := f.getObligation("alice", id); !isExpected(debt) {
+				t.Fatalf("obligation={%v}, expected a %s one", debt, description)
+			}
+		}
+	}
+	confirmInvoice := func(minAmount int64) {
+		f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: f.newRequestID(), Creditor: "bob", Debtor: "alice", Id: "invoice", Amount: 100, MinAmount: minAmount})
+	}
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "invoice", Held: true})
+	expectParts("held", (*pb.Obligation).GetHeldByDebtor)
+	confirmInvoice(30)
+	if result := f.executeCommand(&pb.CancelObligationCommand{RequestId: "refused", Debtor: "alice", Id: "invoice"}); result.Error == nil {
+		t.Fatalf("result={%v}, expected a rejection below min_amount=30", result)
+	}
+	confirmInvoice(0)
+	f.asOperator("olga").expectWrite(buildThreshold(99), codeSuccess)
+	f.asOperator("olga").expectWrite(&pb.CancelObligationCommand{RequestId: "operator", Debtor: "alice", Id: "invoice", Operator: "olga"}, codeApprovalPending)
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"})
+	expectParts("cancelled", func(debt *pb.Obligation) bool { return debt.State == pb.ObligationState_OBLIGATION_STATE_CANCELLED })
+}
+
+func TestRepeatedRaiseKeepsTheTermsOfItsDebt(t *testing.T) {
+	t.Parallel()
+	const deadlineMS = 2_000_000_000_000
+	f := newFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: 200, Urgent: true, DeadlineMs: deadlineMS, Reference: "order"})
+	f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirmation", Creditor: "bob", Debtor: "alice", Id: "invoice", Amount: 200, MinAmount: 200})
+	f.acceptLoss(firstTimeoutMS)
+	f.depositFunds("alice", 200)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "invoice", 200)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.restartLedger()
+	f.amendInvoice(1000, codeSuccess)
+	if debt := f.getObligation("alice", "invoice.rest"); !debt.Urgent || debt.DeadlineMs != deadlineMS || debt.Reference != "order" || debt.Confirmation == nil {
+		t.Errorf("remainder={%v}, expected the urgency, deadline, reference and confirmation of its debt", debt)
+	}
+}
+
+func TestRestoredLedgerAdmitsFundsOnlyAfterItsWaitingLegsAreListedAgain(t *testing.T) {
+	t.Parallel()
+	f, list := newFundedFixture(t), buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 160})
+	f.depositFunds("dave", 10)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(list)
+	f.applyLossEntry(lossEntries["restore"])
+	f.expectCode(&pb.TransferCommand{RequestId: "transfer", Payer: "dave", Payee: "alice", Amount: 1}, codePaymentsSuspended)
+	f.requireAccepted(list)
+	f.expectCode(&pb.TransferCommand{RequestId: "other", Payer: swap.Issuer, Payee: "dave", Amount: 1}, codePaymentsSuspended)
+	f.depositFunds("alice", 60)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "x", 160)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.requestResumption(codeSuccess)
 }

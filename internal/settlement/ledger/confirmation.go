@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -21,36 +19,53 @@ func (l *Ledger) confirmObligation(command *pb.ConfirmObligationCommand) *pb.Led
 	if !l.isCreditor(command.Creditor, command.Debtor, command.Id) {
 		return l.rejectMissing(command.Debtor, command.Id)
 	}
-	if id, paidAmount := l.resolveRemainder(command.Debtor, command.Id); id != command.Id {
-		command = proto.CloneOf(command)
-		command.Id, command.Amount, command.MinAmount = id, command.Amount-paidAmount, max(command.MinAmount-paidAmount, 0)
-	}
-	found, target := l.findChangeable(command.Debtor, command.Id)
+	parts := l.listDebtParts(command.Debtor, command.Id)
+	found, target := l.findChangeable(command.Debtor, parts[0].id)
 	if target == nil {
-		return l.rejectChange(command.Debtor, command.Id)
+		return l.rejectChange(command.Debtor, parts[0].id)
 	}
-	attributes := found.GetAttributes()
-	if command.Amount != target.GetAmount() || command.ValueDate != attributes.ValueDate {
+	if amount, valueDate := parts[0].precedingAmount+target.GetAmount(), found.GetAttributes().ValueDate; command.Amount != amount || command.ValueDate != valueDate {
 		return newRejection(pb.ErrorCode_ERROR_CODE_TERMS_MISMATCH,
 			"id=%q of debtor=%q has amount=%d and value_date=%q, but the confirmation names amount=%d and value_date=%q",
-			command.Id, command.Debtor, target.GetAmount(), swap.FormatDate(attributes.ValueDate),
-			command.Amount, swap.FormatDate(command.ValueDate))
+			command.Id, command.Debtor, amount, swap.FormatDate(valueDate), command.Amount, swap.FormatDate(command.ValueDate))
 	}
-	next := &pb.Confirmation{MinAmount: command.MinAmount, LatestValueDate: swap.FormatDate(command.LatestValueDate)}
 	// A suspended creditor may protect its claim, but give up no part of it.
-	if previous := getConfirmation(found); previous != nil && command.Operator == "" &&
-		l.accounts.GetAccount(target.GetCreditor()).IsSuspended() &&
-		(next.MinAmount < previous.MinAmount || next.LatestValueDate > previous.LatestValueDate) {
+	if command.Operator == "" && l.accounts.GetAccount(target.GetCreditor()).IsSuspended() && l.widensConfirmation(command) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED,
 			"creditor=%q is suspended on ledger=%d, so only an operator may widen its confirmation", command.Creditor, l.config.ID)
 	}
-	extension := attributes.Extension.ModifyFields(func(fields *pb.Obligation) { fields.Confirmation = next })
-	if extension != attributes.Extension {
-		l.changeObligation(found, debts.Change{
-			Action: pb.ObligationAction_OBLIGATION_ACTION_CONFIRMED, Operator: command.Operator, Extension: extension,
-		})
+	for _, part := range parts {
+		if confirmed, record := l.findChangeable(command.Debtor, part.id); record != nil {
+			l.setConfirmation(confirmed, buildConfirmation(command, part, record.GetAmount()), command.Operator)
+		}
 	}
 	return l.reportObligation(found)
+}
+
+// buildConfirmation returns the bounds that command gives to part, which has partAmount.
+func buildConfirmation(command *pb.ConfirmObligationCommand, part debtPart, partAmount int64) *pb.Confirmation {
+	return &pb.Confirmation{
+		MinAmount: min(max(command.MinAmount-part.precedingAmount, 0), partAmount), LatestValueDate: swap.FormatDate(command.LatestValueDate),
+	}
+}
+
+// widensConfirmation reports whether command would let the debtor change a confirmed debt further than it now may.
+func (l *Ledger) widensConfirmation(command *pb.ConfirmObligationCommand) bool {
+	for _, part := range l.listDebtParts(command.Debtor, command.Id) {
+		debt, _ := l.findObligation(command.Debtor, part.id)
+		if previous, next := debt.GetConfirmation(), buildConfirmation(command, part, debt.GetAmount()); previous != nil &&
+			(next.MinAmount < previous.MinAmount || next.LatestValueDate > previous.LatestValueDate) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Ledger) setConfirmation(target debts.Ref, bounds *pb.Confirmation, operator string) {
+	previous := target.GetAttributes().Extension
+	if extension := previous.ModifyFields(func(fields *pb.Obligation) { fields.Confirmation = bounds }); extension != previous {
+		l.changeObligation(target, debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_CONFIRMED, Operator: operator, Extension: extension})
+	}
 }
 
 // getConfirmation returns nil unless the creditor has confirmed source.

@@ -21,25 +21,31 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 			return l.rejectMissing(command.Debtor, command.Id)
 		}
 	}
-	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
-	if target == nil {
+	parts := l.listChangeableParts(command.Debtor, command.Id)
+	if len(parts) == 0 {
 		if repeated := l.reportCompletedDebt(command.Debtor, command.Id); repeated != nil && !command.Held {
 			return repeated
 		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
-	if target.HasFlag(flag) != command.Held {
-		change := debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_RELEASED, ClearedFlags: flag}
-		if command.Held {
-			if rejection := l.checkDebtorHold(found); rejection != nil && flag == debts.FlagHeldByDebtor {
+	change := debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_RELEASED, ClearedFlags: flag}
+	if command.Held {
+		change = debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, SetFlags: flag}
+	}
+	change.Operator = command.Operator
+	for _, part := range parts {
+		if change.SetFlags == debts.FlagHeldByDebtor && !part.GetRecord().HasFlag(flag) {
+			if rejection := l.checkDebtorHold(part); rejection != nil {
 				return rejection
 			}
-			change = debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, SetFlags: flag}
 		}
-		change.Operator = command.Operator
-		l.changeObligation(found, change)
 	}
-	return l.reportObligation(found)
+	for _, part := range parts {
+		if part.GetRecord().HasFlag(flag) != command.Held {
+			l.changeObligation(part, change)
+		}
+	}
+	return l.reportObligation(parts[0])
 }
 
 // markObligationsDue starts an entry before machine.VersionDeferredDebts.

@@ -118,7 +118,7 @@ func (l *Ledger) checkUrgency(command *pb.LedgerCommand) *pb.LedgerResult {
 		return nil
 	}
 	id := cmp.Or(amendment.GetId(), hold.GetId())
-	if debt, state := l.findObligation(cmp.Or(amendment.GetDebtor(), hold.GetDebtor()), id); state == pb.ObligationState_OBLIGATION_STATE_OPEN && debt.Urgent {
+	if l.isUrgentDebt(cmp.Or(amendment.GetDebtor(), hold.GetDebtor()), id) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"id=%q is urgent, so the ledger pays it at once, and its amendment or release needs the permission funds", id)
 	}

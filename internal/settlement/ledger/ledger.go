@@ -195,6 +195,8 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	}
 	if followsBackup {
 		l.suspendPayments()
+		// Only an operator's next completion admits funding payments again.
+		l.waitingLegs = waitingLegs{}
 	}
 	if entry.FollowsLoss {
 		l.beginCompletion()

@@ -16,13 +16,14 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	found, target := l.findChangeableRemainder(command.Debtor, command.Id)
-	if target == nil && l.admitsFundingPayments() {
+	parts := l.listChangeableParts(command.Debtor, command.Id)
+	if len(parts) == 0 && l.admitsFundingPayments() {
 		// The debt's post may be lost too.
 		return l.rejectUncompleted()
-	} else if target == nil {
+	} else if len(parts) == 0 {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
+	found, target := parts[0], parts[0].GetRecord()
 	freeAmount := target.GetFreeAmount()
 	amount := cmp.Or(command.Amount, freeAmount)
 	if rejection := l.admitFundingOfDebt(target, amount); rejection != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -30,10 +31,17 @@ func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerRes
 	switch {
 	case isStatedAsPaid && !isRepeatedPayout:
 		return l.rejectUnpaidWithdrawal(command)
+	case isStatedAsPaid && l.backing == nil && !l.paymentsSuspended && !l.awaitsCompletion && l.isSuspendedMember(command.Payer):
+		// Nothing shows that a payout is lost. The code is retryable, so that the member's ID stays unused.
+		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+			"payer=%q is suspended on ledger=%d, which is in no recovery; lift the suspension to record a paid withdrawal", command.Payer, l.config.ID)
 	case isRepeatedPayout && l.checkFreeFunds(l.accounts.FindNumber(command.Payer), command.Payer, command.Amount) != nil:
 		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 			"payer=%q lacks amount=%d on ledger=%d; an operator must first repeat the lost payments to it", command.Payer, command.Amount, l.config.ID)
 	case isStatedAsPaid, l.admitsFundingPayments() && command.Payer != swap.Issuer && command.Payee != swap.Issuer:
+		return nil
+	case l.admitsFundingPayments() && command.Payer == swap.Issuer && l.lacksAwaitedFunds(command.Payee):
+		// A restored ledger cannot resume before its waiting legs are funded.
 		return nil
 	case l.isOperatorRecoveringPayouts() && (isRepeatedPayout || command.Payee != swap.Issuer):
 		return nil
@@ -41,6 +49,11 @@ func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerRes
 		return l.checkCompleted(command.Payer)
 	}
 	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer))
+}
+
+func (l *Ledger) isSuspendedMember(name string) bool {
+	number := l.accounts.FindNumber(name)
+	return number != compact.None && l.accounts.GetAccount(number).IsSuspended()
 }
 
 // checkDebtPaymentAllowed is checkTransferAllowed for the payment of a debt.
