@@ -2220,6 +2220,7 @@ type CompletionCommand struct {
 	//	*CompletionCommand_CompleteLegs
 	//	*CompletionCommand_Finish
 	//	*CompletionCommand_ListWaitingLegs
+	//	*CompletionCommand_CutOffDay
 	Kind          isCompletionCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2298,6 +2299,15 @@ func (x *CompletionCommand) GetListWaitingLegs() *WaitingLegs {
 	return nil
 }
 
+func (x *CompletionCommand) GetCutOffDay() *LedgerDay {
+	if x != nil {
+		if x, ok := x.Kind.(*CompletionCommand_CutOffDay); ok {
+			return x.CutOffDay
+		}
+	}
+	return nil
+}
+
 type isCompletionCommand_Kind interface {
 	isCompletionCommand_Kind()
 }
@@ -2320,6 +2330,11 @@ type CompletionCommand_ListWaitingLegs struct {
 	ListWaitingLegs *WaitingLegs `protobuf:"bytes,4,opt,name=list_waiting_legs,json=listWaitingLegs,proto3,oneof"`
 }
 
+type CompletionCommand_CutOffDay struct {
+	// Repeats a lost cut-off without its payments, so that no later transfer of that day spends a later leg's funds.
+	CutOffDay *LedgerDay `protobuf:"bytes,5,opt,name=cut_off_day,json=cutOffDay,proto3,oneof"`
+}
+
 func (*CompletionCommand_RestoreDebt) isCompletionCommand_Kind() {}
 
 func (*CompletionCommand_CompleteLegs) isCompletionCommand_Kind() {}
@@ -2327,6 +2342,8 @@ func (*CompletionCommand_CompleteLegs) isCompletionCommand_Kind() {}
 func (*CompletionCommand_Finish) isCompletionCommand_Kind() {}
 
 func (*CompletionCommand_ListWaitingLegs) isCompletionCommand_Kind() {}
+
+func (*CompletionCommand_CutOffDay) isCompletionCommand_Kind() {}
 
 // WaitingLegs has the lost legs that could not be completed yet. A long list takes several commands.
 type WaitingLegs struct {
@@ -6857,12 +6874,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"\xf7\x01\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"\xb0\x02\n" +
 	"\x11CompletionCommand\x12<\n" +
 	"\frestore_debt\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\vrestoreDebt\x12;\n" +
 	"\rcomplete_legs\x18\x02 \x01(\v2\x14.cervane.v1.LostLegsH\x00R\fcompleteLegs\x12\x18\n" +
 	"\x06finish\x18\x03 \x01(\bH\x00R\x06finish\x12E\n" +
-	"\x11list_waiting_legs\x18\x04 \x01(\v2\x17.cervane.v1.WaitingLegsH\x00R\x0flistWaitingLegsB\x06\n" +
+	"\x11list_waiting_legs\x18\x04 \x01(\v2\x17.cervane.v1.WaitingLegsH\x00R\x0flistWaitingLegs\x127\n" +
+	"\vcut_off_day\x18\x05 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\tcutOffDayB\x06\n" +
 	"\x04kind\"\xbd\x01\n" +
 	"\vWaitingLegs\x122\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x1c.cervane.v1.WaitingLegs.PairR\x05pairs\x12\x19\n" +
@@ -7326,26 +7344,27 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*Approval)(nil),                    // 90: cervane.v1.Approval
 	(*OperatorAction)(nil),              // 91: cervane.v1.OperatorAction
 	(*CycleSubmission)(nil),             // 92: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 93: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 94: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 95: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 96: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 97: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 98: cervane.v1.ClosePreviewQuery
-	(*TradesQuery)(nil),                 // 99: cervane.v1.TradesQuery
-	(*LiquidityQuery)(nil),              // 100: cervane.v1.LiquidityQuery
-	(ObligationEligibility)(0),          // 101: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 102: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 103: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 104: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 105: cervane.v1.Position
-	(*Backing)(nil),                     // 106: cervane.v1.Backing
-	(*Payout)(nil),                      // 107: cervane.v1.Payout
-	(*DerivedRefusal)(nil),              // 108: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 109: cervane.v1.ClosePreview
-	(*PreviewRemainder)(nil),            // 110: cervane.v1.PreviewRemainder
-	(*LiquidityResult)(nil),             // 111: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 112: cervane.v1.CycleStatus
+	(*LedgerDay)(nil),                   // 93: cervane.v1.LedgerDay
+	(*SwapTerms)(nil),                   // 94: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 95: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 96: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 97: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 98: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 99: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 100: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 101: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 102: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 103: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 104: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 105: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 106: cervane.v1.Position
+	(*Backing)(nil),                     // 107: cervane.v1.Backing
+	(*Payout)(nil),                      // 108: cervane.v1.Payout
+	(*DerivedRefusal)(nil),              // 109: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 110: cervane.v1.ClosePreview
+	(*PreviewRemainder)(nil),            // 111: cervane.v1.PreviewRemainder
+	(*LiquidityResult)(nil),             // 112: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 113: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -7407,96 +7426,97 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	5,   // 56: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
 	20,  // 57: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
 	19,  // 58: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
-	66,  // 59: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
-	93,  // 60: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	94,  // 61: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	24,  // 62: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	23,  // 63: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	22,  // 64: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	34,  // 65: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	85,  // 66: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	42,  // 67: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	48,  // 68: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	49,  // 69: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	52,  // 70: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	53,  // 71: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	55,  // 72: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	45,  // 73: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	56,  // 74: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	57,  // 75: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	58,  // 76: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	59,  // 77: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	60,  // 78: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	43,  // 79: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	44,  // 80: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	95,  // 81: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	95,  // 82: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	95,  // 83: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
-	96,  // 84: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	51,  // 85: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	97,  // 86: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	41,  // 87: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 88: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 89: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	36,  // 90: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	40,  // 91: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	54,  // 92: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	46,  // 93: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	98,  // 94: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	99,  // 95: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	100, // 96: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	37,  // 97: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	39,  // 98: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	34,  // 99: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 100: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 101: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	86,  // 102: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	101, // 103: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	50,  // 104: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	80,  // 105: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	62,  // 106: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	83,  // 107: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	82,  // 108: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	63,  // 109: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	32,  // 110: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	102, // 111: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	103, // 112: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	47,  // 113: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	104, // 114: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	105, // 115: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	105, // 116: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 117: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	89,  // 118: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	90,  // 119: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	106, // 120: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
-	107, // 121: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
-	91,  // 122: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 123: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	87,  // 124: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	108, // 125: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	27,  // 126: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	26,  // 127: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	38,  // 128: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	23,  // 129: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	93,  // 130: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	109, // 131: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	110, // 132: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
-	88,  // 133: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	111, // 134: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	67,  // 135: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 136: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	64,  // 137: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	85,  // 138: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	112, // 139: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	93,  // 140: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	65,  // 141: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	94,  // 142: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	84,  // 143: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	144, // [144:144] is the sub-list for method output_type
-	144, // [144:144] is the sub-list for method input_type
-	144, // [144:144] is the sub-list for extension type_name
-	144, // [144:144] is the sub-list for extension extendee
-	0,   // [0:144] is the sub-list for field type_name
+	93,  // 59: cervane.v1.CompletionCommand.cut_off_day:type_name -> cervane.v1.LedgerDay
+	66,  // 60: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
+	94,  // 61: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	95,  // 62: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	24,  // 63: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	23,  // 64: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	22,  // 65: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	34,  // 66: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	85,  // 67: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	42,  // 68: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	48,  // 69: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	49,  // 70: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	52,  // 71: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	53,  // 72: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	55,  // 73: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	45,  // 74: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	56,  // 75: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	57,  // 76: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	58,  // 77: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	59,  // 78: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	60,  // 79: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	43,  // 80: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	44,  // 81: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	96,  // 82: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	96,  // 83: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	96,  // 84: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	97,  // 85: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	51,  // 86: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	98,  // 87: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	41,  // 88: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 89: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 90: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	36,  // 91: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	40,  // 92: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	54,  // 93: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	46,  // 94: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	99,  // 95: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	100, // 96: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	101, // 97: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	37,  // 98: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	39,  // 99: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	34,  // 100: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 101: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 102: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	86,  // 103: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	102, // 104: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	50,  // 105: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	80,  // 106: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	62,  // 107: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	83,  // 108: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	82,  // 109: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	63,  // 110: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	32,  // 111: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	103, // 112: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	104, // 113: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	47,  // 114: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	105, // 115: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	106, // 116: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	106, // 117: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 118: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	89,  // 119: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	90,  // 120: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	107, // 121: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	108, // 122: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	91,  // 123: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 124: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	87,  // 125: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	109, // 126: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	27,  // 127: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	26,  // 128: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	38,  // 129: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	23,  // 130: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	94,  // 131: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	110, // 132: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	111, // 133: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	88,  // 134: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	112, // 135: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	67,  // 136: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 137: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	64,  // 138: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	85,  // 139: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	113, // 140: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	94,  // 141: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	65,  // 142: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	95,  // 143: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	84,  // 144: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	145, // [145:145] is the sub-list for method output_type
+	145, // [145:145] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -7563,6 +7583,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*CompletionCommand_CompleteLegs)(nil),
 		(*CompletionCommand_Finish)(nil),
 		(*CompletionCommand_ListWaitingLegs)(nil),
+		(*CompletionCommand_CutOffDay)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
