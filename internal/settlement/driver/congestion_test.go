@@ -190,9 +190,7 @@ func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
 		for _, submission := range submissions {
 			id := submission.SubmissionId
 			if len(locks) < locksPerRoundTrip && cluster.CountLegs(id, pb.LegReserved) == len(legs) {
-				record := cluster.Shard.GetRecord(id)
-				lock := &pb.LockCommand{Hashlock: record.Terms.Hashlock, LegIndex: uint32(slices.Index(record.Terms.Ledgers, 2)), Payer: "bob"}
-				locks = append(locks, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}})
+				locks = append(locks, buildLockOfBob(cluster, id))
 			}
 		}
 		cluster.GetLedger(2).Execute(machine.RoleGateway, locks...)
@@ -202,4 +200,40 @@ func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
 			t.Fatalf("cycle={%v}, expected SETTLED", cycle)
 		}
 	}
+}
+
+func TestAbsentAgentDoesNotFillTheLockWindowOfItsCounterparty(t *testing.T) {
+	const cycleCount = 2_000
+	cluster := sim.NewCluster(t)
+	absent, present, other := sim.Hop{Payer: "alice", Ledger: 4}, sim.Hop{Payer: "bob", Ledger: 2}, sim.Hop{Payer: "carol", Ledger: 3}
+	cluster.Deposit(cycleCount+1, absent, present, other)
+	cluster.WithdrawMandate(absent)
+	cluster.WithdrawMandate(present)
+	legs := cluster.PostCycle("debt", cycleCount, absent, present).Legs
+	legs[0].Allocations[0].Amount, legs[1].Allocations[0].Amount = 1, 1
+	submissions := make([]*pb.CycleSubmission, cycleCount)
+	for index := range submissions {
+		submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 1, Legs: legs}
+	}
+	cluster.Submit(submissions...)
+	cluster.RunFor(time.Second)
+	var locks []*pb.LedgerCommand
+	for _, submission := range submissions {
+		locks = append(locks, buildLockOfBob(cluster, submission.SubmissionId))
+	}
+	cluster.GetLedger(2).Execute(machine.RoleGateway, locks...)
+	cluster.Submit(cluster.PostCycle("other", 1, other, present))
+	cluster.RunFor(time.Second)
+	cluster.GetLedger(2).Execute(machine.RoleGateway, buildLockOfBob(cluster, "other"))
+	cluster.RunFor(500 * time.Millisecond)
+	if cycle := cluster.Shard.GetCycle("other"); cycle.Status != settled {
+		t.Fatalf("cycle={%v}, expected SETTLED before the lock timeout of the absent agent", cycle)
+	}
+}
+
+// buildLockOfBob returns the command that locks the leg of submissionID on ledger 2.
+func buildLockOfBob(cluster *sim.Cluster, submissionID string) *pb.LedgerCommand {
+	terms := cluster.Shard.GetRecord(submissionID).Terms
+	lock := &pb.LockCommand{Hashlock: terms.Hashlock, LegIndex: uint32(slices.Index(terms.Ledgers, 2)), Payer: "bob"}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}}
 }

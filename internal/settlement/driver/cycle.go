@@ -32,7 +32,9 @@ type cycle struct {
 	hasEarlierUse bool
 	// selfLockingLegs holds the legs that have awaited their payers in any attempt.
 	selfLockingLegs wire.LegSet
-	// lockWindowKeys is nil unless the cycle counts toward those keys of Driver.awaitedLockCounts.
+	// lockWindowLegs count toward their keys of Driver.awaitedLockCounts.
+	lockWindowLegs wire.LegSet
+	// lockWindowKeys is indexed by leg, and is nil until the cycle has entered the windows.
 	lockWindowKeys []uint64
 }
 

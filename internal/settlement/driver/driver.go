@@ -140,7 +140,7 @@ func (d *Driver) handleRecord(record *coordinator.Record) {
 	tracked := d.slots.Get(record.Slot)
 	d.observePhase(tracked, record.Phase)
 	if record.Phase != coordinator.PhaseUndecided {
-		d.leaveLockWindows(tracked)
+		d.leaveLockWindows(tracked, tracked.allLegs)
 	}
 	switch {
 	case record.Phase == coordinator.PhaseRetired:

@@ -33,6 +33,7 @@ func (c *cycle) mayWait(index int) bool {
 
 // advanceUndecided reserves and locks the legs, and proposes the decision.
 func (d *Driver) advanceUndecided(c *cycle) {
+	d.leaveLockWindows(c, c.selectLegs(pb.LegLocked, pb.LegLocked))
 	// Only a shard whose every replica has lost its latest entries finds a claim
 	// without a REVEAL. The secret is public then, and ABORT would split the cycle.
 	if c.selectLegs(pb.LegClaimed, pb.LegClaimed) != 0 {
