@@ -24,6 +24,7 @@ sent again, and a ledger never refuses a cancellation.
 The first version of the gateway's queue counted the cycles that are in doubt. 3,000 of them then stopped the submissions of every other ledger until the first timeout.
 The gateway now reads their number from the shard while it queues, and the finder counts its own.
 Likewise, 5,000 revealed cycles whose claims one ledger did not answer filled the shard's limit, which `TestPausedWatcherCatchesUpWithABurstOfClaims` found. Revealed cycles are now outside it.
+Cycles that awaited an absent agent filled the queue too, so it now has [reserved capacity](../bugs/netting/absent-agent-blocks-submissions.md) for other payers and ledgers.
 
 ## Measurements
 
@@ -64,5 +65,5 @@ So a few percent remain, and their cause is not known. `settlement --duration 8s
 
 - A burst above 3,000 cycles on an idle cluster waits for its first settlements before the rest starts.
 - A backlog keeps up to the drain time of work in flight, and other cycles of the same ledgers queue behind it.
-- A slow ledger's cycles can fill the limit, which all ledgers share.
+- A slow ledger's cycles can fill the limit, which all ledgers share. Only a gateway reserves capacity for the others.
 - Not changed: a cancellation builds and stores a record, and a repeated one reads it again. Windows removed the repetitions, which were the cost in the profiles.

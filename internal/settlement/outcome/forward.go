@@ -38,7 +38,7 @@ func (t *Tracker) forwardWaiterLocked(pending *waiter, forwarded *forwarding, no
 	waiters := &(*forwarded)[next.config.Shard-1]
 	*waiters = append(*waiters, &waiter{
 		submission: pending.submission, id: id, idHash: pending.idHash, index: pending.index,
-		receiver: pending.receiver, actor: pending.actor, isChecked: pending.isChecked,
+		receiver: pending.receiver, actor: pending.actor, resources: pending.resources, isChecked: pending.isChecked,
 	})
 }
 

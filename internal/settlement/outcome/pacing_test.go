@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const backlogCount = swap.BaseInFlight + 1_000
@@ -84,15 +85,76 @@ func TestQueuedSubmissionsWithoutCapacityLeaveTheirIDsUnused(t *testing.T) {
 func TestCyclesInDoubtLeaveTheCapacityToOtherLedgers(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	unrelated := preparePair(cluster, "unrelated", 3, 4)
+	// The backlog's payer gets no reserved capacity.
+	hops := []sim.Hop{{Payer: "alice", Ledger: 3}, {Payer: "dave", Ledger: 4}}
+	cluster.Deposit(100, hops...)
+	samePayer := cluster.PostCycle("same-payer", 100, hops...)
 	g, _ := startBacklog(t, cluster)
 	cluster.RunUntilLegs("0", 1, pb.LegClaimed, time.Second)
 	cluster.GetLedger(2).IsDown = true
-	received := g.startSubmissions(unrelated)
+	received := g.startSubmissions(unrelated, samePayer)
 	runWithHeartbeats(t, g, 5*time.Second)
 	if status := cluster.Shard.GetStatus(); status.InDoubtCount < swap.BaseInFlight {
 		t.Fatalf("status={%v}, expected %d cycles in doubt", status, swap.BaseInFlight)
 	}
-	if cycle := cluster.Shard.GetCycle("unrelated"); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
-		t.Errorf("cycle={%v} has results=%v, expected SETTLED", cycle, received.results)
+	for _, id := range []string{"unrelated", "same-payer"} {
+		if cycle := cluster.Shard.GetCycle(id); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			t.Errorf("cycle={%v} has results=%v, expected SETTLED", cycle, received.results)
+		}
 	}
+}
+
+// checkSettlementWithoutQueueing submits a cycle of hops, and returns an error unless it settles within 1 s.
+func checkSettlementWithoutQueueing(t *testing.T, g *gateway, id string, hops ...sim.Hop) error {
+	t.Helper()
+	g.cluster.Deposit(100, hops...)
+	g.startSubmissions(g.cluster.PostCycle(id, 100, hops...))
+	runWithHeartbeats(t, g, time.Second)
+	if cycle := g.cluster.Shard.GetCycle(id); cycle.GetStatus() != settled {
+		return fmt.Errorf("submission_id=%q has cycle={%v} after 1 s, expected SETTLED", id, cycle)
+	}
+	return nil
+}
+
+// startBacklogOfAbsentAgent is startBacklog with no mandate and no agent for bob.
+func startBacklogOfAbsentAgent(t *testing.T) *gateway {
+	cluster := sim.NewCluster(t)
+	absent := sim.Hop{Payer: "bob", Ledger: 2}
+	cluster.Deposit(1, absent)
+	cluster.WithdrawMandate(absent)
+	g, _ := startBacklog(t, cluster)
+	return g
+}
+
+func TestKnownIssueBacklogOfAnAbsentAgentDelaysNoCounterparty(t *testing.T) {
+	knownissue.ExpectFailure(t, "after 1 s, expected SETTLED", checkSettlementWithoutQueueing(
+		t, startBacklogOfAbsentAgent(t), "counterparty", sim.Hop{Payer: "alice", Ledger: 3}, sim.Hop{Payer: "dave", Ledger: 4}))
+}
+
+func TestBacklogOfAnAbsentAgentDelaysNoOtherPayer(t *testing.T) {
+	g := startBacklogOfAbsentAgent(t)
+	require.NoError(t, checkSettlementWithoutQueueing(t, g, "other-ledgers",
+		sim.Hop{Payer: "carol", Ledger: 3}, sim.Hop{Payer: "dave", Ledger: 4}))
+	require.NoError(t, checkSettlementWithoutQueueing(t, g, "same-ledgers",
+		sim.Hop{Payer: "carol", Ledger: 1}, sim.Hop{Payer: "dave", Ledger: 2}))
+}
+
+func TestBacklogOfASilentLedgerIsBoundedAndDelaysNoOtherLedger(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submissions := make([]*pb.CycleSubmission, 2*swap.BaseInFlight)
+	for index := range submissions {
+		hops := []sim.Hop{
+			{Payer: fmt.Sprint("payer-", index), Ledger: []uint32{1, 3, 4}[index%3]}, {Payer: fmt.Sprint("payee-", index), Ledger: 2},
+		}
+		cluster.Deposit(1, hops...)
+		submissions[index] = cluster.PostCycle(fmt.Sprint(index), 1, hops...)
+	}
+	cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger == 2 && message.IsNewWork })
+	g := newGateway(t, cluster)
+	g.startSubmissions(submissions...)
+	if count, limit := cluster.Shard.GetStatus().SubmittedCount, uint64(swap.BaseInFlight*5/4); count > limit {
+		t.Errorf("the shard has submitted_count=%d, expected at most %d", count, limit)
+	}
+	require.NoError(t, checkSettlementWithoutQueueing(t, g, "other-ledgers",
+		sim.Hop{Payer: "carol", Ledger: 3}, sim.Hop{Payer: "dave", Ledger: 4}))
 }

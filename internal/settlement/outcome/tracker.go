@@ -109,6 +109,10 @@ func (t *Tracker) trackWaiters(waiters []*waiter) {
 	if !isHeldBack {
 		t.submitToShard(admitted, true)
 	}
+	if len(admitted)+len(rejected) < len(waiters) {
+		// A queued waiter may fit the reserved capacity of its class.
+		t.advanceQueue()
+	}
 	if len(rejected) > 0 {
 		rejectWaiters(rejected, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"shard=%d has its maximum of %d unanswered submissions, or of %d bytes of them, on this gateway",
@@ -138,9 +142,10 @@ func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) (admitted,
 	now, limit, waiterCount := t.environment.GetTime(), t.getWaiterLimit(), len(waiters)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	admitted, freeCount := waiters[:0], t.countFreeCapacityLocked(now)
+	admitted = waiters[:0]
+	_, freeCount := t.measureCapacityLocked(now)
 	for index, pending := range waiters {
-		count := t.waiters.count + t.queue.waiters.GetLength()
+		count := t.waiters.count + t.queue.count
 		if count >= limit+min(t.blocked.count, limit) ||
 			t.waiters.byteCount+t.queue.byteCount+len(pending.submission) > maxWaiterBytes {
 			rejected = append(rejected, waiters[index:]...)
@@ -149,12 +154,14 @@ func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) (admitted,
 		switch pending.startedAt = now; {
 		case count >= limit && t.blocked.hasAwaitedLedger(pending):
 			rejected = append(rejected, pending)
-		case t.queue.waiters.GetLength() > 0 || !isHeldBack && len(admitted) >= freeCount:
+			continue
+		case t.queue.count > 0 || !isHeldBack && len(admitted) >= freeCount:
 			t.queue.pushWaiter(pending)
 		default:
 			admitted = append(admitted, pending)
 			t.addWaiterLocked(pending, isHeldBack, now)
 		}
+		t.queue.demand.addCounts(&pending.resources, 1)
 	}
 	t.config.OnRegistered(waiterCount - len(rejected))
 	return admitted, rejected
@@ -342,6 +349,7 @@ func (t *Tracker) removeWaiterLocked(pending *waiter) bool {
 	}
 	pending.isAnswered = true
 	t.waiters.removeWaiter(pending)
+	t.queue.releaseCapacity(pending)
 	t.blocked.setAwaitedLedgers(pending, 0)
 	return true
 }

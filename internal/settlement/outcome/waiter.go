@@ -31,9 +31,10 @@ type waiter struct {
 	id         string
 	idHash     uint64
 	// index is copied to the result.
-	index    uint64
-	receiver Receiver
-	actor    *pb.Actor
+	index     uint64
+	receiver  Receiver
+	actor     *pb.Actor
+	resources resourceKeys
 	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
 	isUndecidedOnLedgers bool
 
@@ -42,6 +43,11 @@ type waiter struct {
 	startedAt time.Time
 	// queueTime is the time from startedAt that the waiter has spent in the submissionQueue.
 	queueTime time.Duration
+	// queueSequence and class are set if the waiter has been queued.
+	queueSequence uint64
+	class         queueClass
+	// usesReservedCapacity is true if the waiter counts in submissionQueue.reservedCounts.
+	usesReservedCapacity bool
 	// awaitedLedgers are those without which the last check found no outcome.
 	awaitedLedgers wire.LedgerSet
 	// conflict is the shard's ID_CONFLICT, which names the differing field, or nil.
@@ -97,7 +103,7 @@ func (b *Batch) AddSubmission(message *pb.CycleSubmission, index uint64) {
 	b.scratch = submission.SetMessage(message, b.scratch[:0])
 	encoded, added := submission.AppendFields(b.encoded), &b.block[0]
 	*added = waiter{submission: slices.Clip(encoded), id: wire.GetSubmissionID(encoded), index: index,
-		receiver: b.Receiver, actor: b.Actor}
+		receiver: b.Receiver, actor: b.Actor, resources: buildResourceKeys(&submission)}
 	added.idHash = compact.HashString(added.id)
 	b.waiters, b.block, b.encoded = append(b.waiters, added), b.block[1:], encoded[len(encoded):]
 }
