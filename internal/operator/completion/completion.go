@@ -183,6 +183,9 @@ func (c *completer) completeLostCycles(ctx context.Context) (*Report, []*lostCyc
 			}
 		}
 	}
+	if err := c.repeatCutOffs(ctx, lost); err != nil {
+		return nil, nil, err
+	}
 	report := buildReport(c.target.Number, lost)
 	report.RestoredDebts, report.ShardsWithLoss = restored, shardsWithLoss
 	return report, lost, nil

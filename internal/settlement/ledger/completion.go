@@ -72,6 +72,10 @@ func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult
 		case *pb.CompletionCommand_Finish:
 			l.endCompletion()
 			return accepted
+		case *pb.CompletionCommand_CutOffDay:
+			if l.version >= machine.VersionWaitingLegs {
+				return l.repeatCutOff(kind.CutOffDay)
+			}
 		case *pb.CompletionCommand_ListWaitingLegs:
 			if l.version < machine.VersionWaitingLegs {
 				break
@@ -83,6 +87,28 @@ func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult
 		}
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
+}
+
+// repeatCutOff takes the parameters of a lost day. Once the completion has ended, the closers repeat it.
+func (l *Ledger) repeatCutOff(day *pb.LedgerDay) *pb.LedgerResult {
+	if !l.awaitsCompletion {
+		return accepted
+	}
+	l.stopClosePayments(day.Date + 1)
+	command := &pb.LedgerDay{
+		Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, SkipsPayments: true, LedgerCount: day.LedgerCount, CompleteFromMs: day.CompleteFromMs,
+	}
+	if l.config.ID == 1 {
+		command.Actor = day.Actor
+	}
+	return l.advanceDay(command, command.Actor != nil)
+}
+
+// stopClosePayments keeps a close that has begun in the copy from paying with the funds of a later businessDate.
+func (l *Ledger) stopClosePayments(businessDate uint32) {
+	if last := l.days.GetLastDay(); last.GetPhase() == pb.DayBegun && last.Date < businessDate {
+		l.replaceDay(last.Date).PaysAtCutOff = false
+	}
 }
 
 // restoreDebt stores no rejection, and ignores that of an earlier attempt, which a lost post has followed.
@@ -126,6 +152,9 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 		l.swaps.GetSubmission(state).IsChanged = false
 		l.finishStep()
 		return &pb.LedgerResult{Refusal: reason}
+	}
+	if l.trustsLostLeg(state.FirstTimeoutMS) {
+		l.stopClosePayments(state.BusinessDate)
 	}
 	for target := range l.swaps.ListLegs(state) {
 		l.reserveDebts(target, state.Amount)

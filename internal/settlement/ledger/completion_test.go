@@ -486,3 +486,20 @@ func TestRestoredLedgerAdmitsFundsOnlyAfterItsWaitingLegsAreListedAgain(t *testi
 	f.requireAccepted(finishCompletion)
 	f.requestResumption(codeSuccess)
 }
+
+func TestCloseInTheCopyDoesNotPayWithALaterLegsFunds(t *testing.T) {
+	t.Parallel()
+	f, reserve := newFundedFixture(t), buildLastLeg("s", "x", 30)
+	advanceDay := func(day *pb.LedgerDay) {
+		day.Date, day.PayDue = 5, true
+		f.requireAccepted(&pb.DayCommand{Kind: &pb.DayCommand_Advance{Advance: day}})
+	}
+	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "due", Creditor: "erin", Amount: 30})
+	advanceDay(&pb.LedgerDay{Phase: pb.DayBegun, PaysAtCutOff: true})
+	f.acceptLoss(firstTimeoutMS)
+	reserve.Terms.BusinessDate = 6
+	f.expectCompletion(buildLostLegs(reserve), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	advanceDay(&pb.LedgerDay{Phase: pb.DayCutOff, SkipsPayments: true})
+	f.expectFunds("erin", 0, 0, 0)
+}
