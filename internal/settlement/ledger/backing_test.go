@@ -470,3 +470,21 @@ func TestPaidWithdrawalReplacesThePendingApprovalOfItsRequest(t *testing.T) {
 		t.Errorf("withdrawal={%v}, expected a confirmed one", withdrawal)
 	}
 }
+
+func TestOperatorFundsAPaidWithdrawalBeforeTheResumption(t *testing.T) {
+	t.Parallel()
+	f, stated := newFundedFixture(t), buildPaidWithdrawal("lost", "dave", "iban", 80)
+	olga := f.asOperator("olga")
+	deposit := &pb.TransferCommand{RequestId: "deposit", Payer: swap.Issuer, Payee: "dave", Amount: 50}
+	transfer := &pb.TransferCommand{RequestId: "transfer", Payer: "alice", Payee: "dave", Amount: 30}
+	f.applyLossEntry(lossEntries["restore"])
+	olga.expectWrite(deposit, codePaymentsSuspended)
+	olga.expectWrite(stated, codePaymentsSuspended)
+	f.restartLedger()
+	f.asMember("alice").expectWrite(transfer, codePaymentsSuspended)
+	olga.expectWrite(deposit, codeSuccess)
+	olga.expectWrite(transfer, codeSuccess)
+	olga.expectWrite(stated, codeSuccess)
+	deposit.RequestId = "other"
+	olga.expectWrite(deposit, codePaymentsSuspended)
+}

@@ -18,7 +18,7 @@ import (
 // waitingPair has no payee for a payment to a waiting leg's payer, whose own payer has lacked the funds.
 type waitingPair struct{ payer, payee string }
 
-// waitingLegs is empty unless the ledger awaits its completion.
+// waitingLegs is empty unless the ledger awaits its completion, or a paid withdrawal its funds.
 type waitingLegs struct {
 	// cash is that of pb.WaitingLegs.Pair.
 	cash map[waitingPair]int64

@@ -318,7 +318,9 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
 	case *pb.LedgerCommand_Transfer:
 		adoptPaddedID(kind.Transfer, l.version, l.isUsedID)
-		return l.applyOnce(command, func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
+		result := l.applyOnce(command, func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
+		l.recordPaidWithdrawalResult(kind.Transfer, result)
+		return result
 	case *pb.LedgerCommand_DecideWithdrawal:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.decideWithdrawal(kind.DecideWithdrawal) })
 	case *pb.LedgerCommand_DecideApproval:

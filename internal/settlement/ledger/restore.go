@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -43,12 +44,29 @@ func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerRes
 	case l.admitsFundingPayments() && command.Payer == swap.Issuer && l.lacksAwaitedFunds(command.Payee):
 		// A restored ledger cannot resume before its waiting legs are funded.
 		return nil
+	case l.fundsPaidWithdrawal(command):
+		return l.checkCompleted(command.Payer)
 	case l.isOperatorRecoveringPayouts() && (isRepeatedPayout || command.Payee != swap.Issuer):
 		return nil
 	case isRepeatedPayout:
 		return l.checkCompleted(command.Payer)
 	}
 	return cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer))
+}
+
+// recordPaidWithdrawalResult records whether a paid withdrawal of a restored ledger without a vault waits for its funds.
+func (l *Ledger) recordPaidWithdrawalResult(command *pb.TransferCommand, result *pb.LedgerResult) {
+	if w := &l.waitingLegs; l.paymentsSuspended && l.backing == nil && l.isStatedAsPaid(command) {
+		delete(w.cash, waitingPair{payer: command.Payer})
+		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
+			w.addPairs(&pb.WaitingLegs{Pairs: []*pb.WaitingLegs_Pair{{Payer: strings.Clone(command.Payer), Cash: command.Amount}}, IsLast: w.isListed})
+		}
+	}
+}
+
+// fundsPaidWithdrawal reports whether command is an operator's deposit or transfer to the payer of such a withdrawal.
+func (l *Ledger) fundsPaidWithdrawal(command *pb.TransferCommand) bool {
+	return l.backing == nil && l.actor.IsOperator() && l.waitingLegs.cash[waitingPair{payer: command.Payee}] > 0 && l.lacksAwaitedFunds(command.Payee)
 }
 
 func (l *Ledger) isSuspendedMember(name string) bool {
