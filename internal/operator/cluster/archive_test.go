@@ -580,3 +580,23 @@ func TestSuccessorsOfEveryHostRebuildFromTheArchive(t *testing.T) {
 		t.Errorf("the second deposit has request_id=%q, cursor=%d and error=%v, expected it at cursor=%d", requestID, cursor, err, f.lostCursor)
 	}
 }
+
+func TestKnownIssueWriteOfADetachedGroupSurvivesTheLossOfItsDisks(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startArchive := started.StopProcess(firstArchiveID, false)
+	requireNextBalance(t, api, "lost", 200)
+	startLedger := destroyNodes(t, started, firstLedgerIDs)
+	startArchive()
+	startLedger()
+	clustertest.WaitUntil(t, func() error { return checkLossBeyondArchive(t.Context(), started.Access) })
+	_, err := started.AcceptLoss(t.Context(), []string{"ledger-1"}, nil)
+	require.NoError(t, err)
+	if balance := depositOnFirstLedger(t, api, "next").GetAccount().GetBalance(); balance != 300 {
+		err = fmt.Errorf("balance=%d after three confirmed deposits, expected 300", balance)
+	}
+	knownissue.ExpectFailure(t, "balance=200", err)
+}

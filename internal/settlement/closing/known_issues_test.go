@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -83,4 +84,45 @@ func TestKnownIssueUrgentDebtFromBeforeTheUpgradeIsReleasedFirst(t *testing.T) {
 		err = fmt.Errorf("a routine debt has settled=%d, expected 0", routine.Settled)
 	}
 	knownissue.ExpectFailure(t, "settled=1", err)
+}
+
+// A ledger cannot tell an outage from a start with wrong clocks.
+func TestKnownIssueScheduledCloseRunsAfterAnOutageOfAnHour(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "17:00"}}}`)
+	f.restartAfterTimeGap(swap.DayMS)
+	_, closeError := f.closer.AdvanceCloses(t.Context())
+	var err error
+	if len(f.readCalendar().ListDays()) == 0 {
+		err = fmt.Errorf("no close has begun after its scheduled time, with error=%v", closeError)
+	}
+	knownissue.ExpectFailure(t, "no close has begun", err)
+}
+
+// shardOutageEnvironment has a shard that is down too.
+type shardOutageEnvironment struct{ *outageEnvironment }
+
+var errShardDown = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the shard did not answer")
+
+func (shardOutageEnvironment) QueryShard(context.Context, int, *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error) {
+	return nil, errShardDown
+}
+
+func (shardOutageEnvironment) ExecuteOnShard(context.Context, int, *pb.CoordinatorRequest) *pb.Error {
+	return errShardDown
+}
+
+// See journal/decisions/close-without-a-ledger.md.
+func TestKnownIssueCloseBeginsWithoutLedger1AndShard1(t *testing.T) {
+	f := newFixture(t)
+	outage := shardOutageEnvironment{f.startStandbyOutage(1)}
+	calendar, closeError := closing.ReadPartialCalendar(t.Context(), outage, monday)
+	if closeError == nil {
+		_, closeError = calendar.BeginClose(t.Context(), outage, &pb.LedgerDay{Date: monday})
+	}
+	var err error
+	if closeError != nil {
+		err = closeError
+	}
+	knownissue.ExpectFailure(t, "did not answer", err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestSlowLedgerLowersTheAdmissionLimit(t *testing.T) {
@@ -172,12 +173,20 @@ func TestFastLedgerGetsABacklogAtItsFullRate(t *testing.T) {
 
 // The agent needs three round trips for the burst, and lock_timeout covers one.
 func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
-	const locksPerRoundTrip, cycleCount = 2_000, 5_000
+	require.NoError(t, checkBurstSettles(t, 2_000, 5_000))
+}
+
+func TestKnownIssueBurstForASlowerAgentSettles(t *testing.T) {
+	knownissue.ExpectFailure(t, "PARTICIPANT_TIMEOUT", checkBurstSettles(t, 500, 1_500))
+}
+
+// checkBurstSettles submits cycleCount cycles, and lets their self-locking payer lock for four round trips of 2.5 s.
+func checkBurstSettles(t *testing.T, locksPerRoundTrip, cycleCount int) error {
 	cluster := sim.NewCluster(t)
 	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 2}}
-	cluster.Deposit(cycleCount, hops...)
+	cluster.Deposit(int64(cycleCount), hops...)
 	cluster.WithdrawMandate(hops[1])
-	legs := cluster.PostCycle("debt", cycleCount, hops...).Legs
+	legs := cluster.PostCycle("debt", int64(cycleCount), hops...).Legs
 	legs[0].Allocations[0].Amount, legs[1].Allocations[0].Amount = 1, 1
 	submissions := make([]*pb.CycleSubmission, cycleCount)
 	for index := range submissions {
@@ -197,9 +206,10 @@ func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
 	}
 	for _, submission := range submissions {
 		if cycle := cluster.Shard.GetCycle(submission.SubmissionId); cycle.Status != settled {
-			t.Fatalf("cycle={%v}, expected SETTLED", cycle)
+			return fmt.Errorf("cycle={%v}, expected SETTLED", cycle)
 		}
 	}
+	return nil
 }
 
 func TestAbsentAgentDoesNotFillTheLockWindowOfItsCounterparty(t *testing.T) {

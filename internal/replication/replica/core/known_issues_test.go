@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
@@ -63,4 +64,43 @@ func TestKnownIssueBriefStepOfMostClocksLeavesNoLead(t *testing.T) {
 		err = fmt.Errorf("the group's time is ahead by %s after the correction", lead)
 	}
 	knownissue.ExpectFailure(t, "is ahead by", err)
+}
+
+// Three replicas hold the second commit. One is silent, and the other two reboot with earlier disks.
+func TestKnownIssueGroupOfFiveWithTwoOldDisksAwaitsTheLastHolder(t *testing.T) {
+	g := startGroupOfFive(t)
+	leader, followers := g.getRoles()
+	oldDisks := []vfs.FS{g.copyDisk(followers[0]), g.copyDisk(followers[1])}
+	g.isolateMembers(followers[2:]...)
+	g.commitCommand()
+	g.observe, leader.isPaused = func(Message) bool { return true }, true
+	rolledBack := g.rebootOnDisk(followers[0], oldDisks[0])
+	g.rebootOnDisk(followers[1], oldDisks[1])
+	for _, m := range followers[2:] {
+		g.rebootOnDisk(m, m.disk)
+	}
+	g.runFor(longAbsence)
+	knownissue.ExpectFailure(t, "serves with command_count=1", checkFencedOrCurrent(rolledBack, 2))
+}
+
+func TestKnownIssueGuarantorRestartsDuringAnOrderlyReboot(t *testing.T) {
+	g := startRecordingGroupAtVersion(t, machine.VersionSealedRecords)
+	g.crashMember(g.members[2])
+	g.runFor(longAbsence)
+	disk, sealed := g.shutDownMember(g.members[0])
+	g.restartMembers(2)
+	g.runFor(longAbsence)
+	g.bootMember(1, disk, sealed)
+	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
+}
+
+func TestKnownIssueMajorityKeepsItsRateBesideASlowFollower(t *testing.T) {
+	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
+	leader, followers := g.getRoles()
+	followers[0].applyBytesPerStep = loadBytesPerStep * 2 / 3
+	var err error
+	if share := g.offerLoad(leader, 10*time.Second); share > 0 {
+		err = fmt.Errorf("the leader has refused_share=%.2f, expected 0", share)
+	}
+	knownissue.ExpectFailure(t, "refused_share", err)
 }

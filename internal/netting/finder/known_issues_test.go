@@ -1,0 +1,62 @@
+package finder_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// See journal/decisions/hub-sweep.md#the-remainder.
+func TestKnownIssueAmountsOfCyclesRevealNoExactBalance(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.depositFunds(1, "victim", victimBalance)
+	f.postObligation(1, "victim", "member", largeDebt)
+	f.postFunded(2, "member", "victim", largeDebt)
+	f.runUntilIdle()
+	var observedSum int64
+	for _, submission := range f.settled {
+		observedSum += submission.Amount
+	}
+	var err error
+	if observedSum == victimBalance {
+		err = fmt.Errorf("the amounts of %d cycles sum to the payer's exact balance=%d", len(f.settled), observedSum)
+	}
+	knownissue.ExpectFailure(t, "exact balance", err)
+}
+
+// See journal/decisions/pair-window.md.
+func TestKnownIssuePairWithOver250DebtsInEachRoundTripKeepsUp(t *testing.T) {
+	const roundCount, debtsPerRound = 5, 400
+	f := newFixture(t, newConfig())
+	for range roundCount {
+		for range debtsPerRound {
+			f.postObligation(1, "a", "b", 1)
+			f.postObligation(1, "b", "a", 1)
+		}
+		f.runStep()
+		for _, submission := range f.queued {
+			f.claimLegs(f.lockLegs(submission, 0))
+		}
+		f.queued = nil
+	}
+	var err error
+	if openCount := len(f.getOpenState(1).Obligations); openCount > 2*debtsPerRound {
+		err = fmt.Errorf("open_count=%d exceeds the posts of one round trip", openCount)
+	}
+	knownissue.ExpectFailure(t, "exceeds the posts of one round trip", err)
+}
+
+// See journal/bugs/netting/dust-waits.md.
+func TestKnownIssueCycleThatLittleCashFundsIsNetted(t *testing.T) {
+	t.Parallel()
+	f, id := newCirculationFixture(t, largeDebt)
+	openAmount := f.getOpenAmount(2, id)
+	f.runFor(10 * time.Minute)
+	var err error
+	if openAmount > 0 && f.getOpenAmount(2, id) == openAmount {
+		err = fmt.Errorf("a debt in a fundable cycle stays at open_amount=%d", openAmount)
+	}
+	knownissue.ExpectFailure(t, "stays at open_amount", err)
+}
