@@ -26,6 +26,8 @@ type schema struct {
 	headerNames map[string]string
 	// numberColumn is the column that holds money.
 	numberColumn string
+	// hasDirections is true if an unused column may tell debits from credits.
+	hasDirections bool
 }
 
 // listStandardNames returns the header names under which column is recognised, in order of preference.

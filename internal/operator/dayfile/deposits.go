@@ -2,27 +2,12 @@ package dayfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-const (
-	debitWords = `debit|débit|debet|dbit|soll|belastung|withdrawal|addebito|débito|debito|outgoing`
-	// debitCodes mean a debit only in a column of directions.
-	debitCodes   = `d|db|dr|deb|s|af|out|uit`
-	creditLabels = `credit|crédit|crdt|haben|gutschrift|deposit|accredito|crédito|credito|incoming|c|cr|cre|h|bij|in`
-)
-
-var (
-	debitWord      = regexp.MustCompile(`(?i)^(` + debitWords + `)$`)
-	debitCode      = regexp.MustCompile(`(?i)^(` + debitCodes + `)$`)
-	directionLabel = regexp.MustCompile(`(?i)^(` + debitWords + `|` + debitCodes + `|` + creditLabels + `)$`)
-
-	errUnskippedDebit = fmt.Errorf("%w or a debit, which is no deposit; delete it from the file, or pass --skip credit-notes", ErrCreditNote)
-)
+var errUnskippedDebit = fmt.Errorf("%w or a debit, which is no deposit; delete it from the file, or pass --skip credit-notes", ErrCreditNote)
 
 // LoadDeposits reads and checks a file of deposits, with the rules of a file of obligations. Each deposit is returned as a
 // debt of swap.Issuer to its participant, so its ID is unique for the ledger.
@@ -30,7 +15,7 @@ func (r *Reader) LoadDeposits(path string) (*Book, error) {
 	layout := schema{
 		columns:         []string{"id", "participant", "ledger", "amount", "currency"},
 		requiredColumns: []string{"id", "participant", "amount"},
-		headerNames:     r.options.HeaderNames, numberColumn: "amount",
+		headerNames:     r.options.HeaderNames, numberColumn: "amount", hasDirections: true,
 	}
 	if r.options.Ledger == 0 && len(r.options.CurrencyLedgers) == 0 {
 		layout.requiredColumns = slices.Insert(layout.requiredColumns, 2, "ledger")
@@ -49,14 +34,20 @@ func parseDeposit(r *row) Obligation {
 
 // rejectDebit rejects an outgoing payment of a bank statement, in which "CR" and "Gutschrift" mark an incoming one.
 func (r *row) rejectDebit() {
-	if r.hasNegativeAmount() && !strings.HasSuffix(strings.ToUpper(r.getCell("amount")), "CR") {
+	if isDebitAmount(r.getCell("amount")) {
 		r.rejectColumn("amount", errUnskippedDebit)
 	}
 	// Many banks export unsigned amounts, with a column for the direction.
 	for _, index := range r.table.listUnusedIndexes() {
-		if index < len(r.cells) && (debitWord.MatchString(r.cells[index]) ||
-			r.table.getStatistics().isDirectionColumn[index] && debitCode.MatchString(r.cells[index])) {
-			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, so it %w", r.cells[index], r.table.getHeaderName(index), errUnskippedDebit))
+		if index >= len(r.cells) {
+			continue
+		}
+		cell, column, statistics := r.cells[index], r.table.getHeaderName(index), r.table.getStatistics()
+		switch labels := &statistics.directionLabels[index]; {
+		case labels.isDebit(cell):
+			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, so it %w", cell, column, errUnskippedDebit))
+		case labels.mayBeDebit(cell, statistics.hasDebitAmount):
+			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, which may mark a debit; delete the row if it is one", cell, column))
 		}
 	}
 }

@@ -80,8 +80,9 @@ func (r *row) rejectNonDebt() {
 	}
 }
 
-func (r *row) hasNegativeAmount() bool {
-	amount := r.getCell("amount")
+func (r *row) hasNegativeAmount() bool { return isNegativeAmount(r.getCell("amount")) }
+
+func isNegativeAmount(amount string) bool {
 	return strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount)
 }
 

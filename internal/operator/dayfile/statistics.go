@@ -2,7 +2,6 @@ package dayfile
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/money"
@@ -21,8 +20,9 @@ type statistics struct {
 	hasUnsplitRow, hasTextAfterNumber bool
 	// numberAfterNumberCount is the number of rows in which that cell is a number.
 	numberAfterNumberCount int
-	// isDirectionColumn is true for each column of the header that has only the labels of credits and debits.
-	isDirectionColumn []bool
+	// directionLabels has an element for each column of the header. It and hasDebitAmount are collected only for deposits.
+	directionLabels []directionLabels
+	hasDebitAmount  bool
 	// samples holds the first value of each column of the header, or "".
 	samples []string
 }
@@ -31,7 +31,7 @@ type statistics struct {
 func (t *table) collectStatistics() *statistics {
 	result := &statistics{
 		marks: map[money.DecimalMark]bool{}, dateOrders: map[dateShape]DateOrder{},
-		samples: make([]string, len(t.header)), isDirectionColumn: slices.Repeat([]bool{true}, len(t.header)),
+		samples: make([]string, len(t.header)), directionLabels: make([]directionLabels, len(t.header)),
 	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
@@ -55,8 +55,11 @@ func (t *table) collectStatistics() *statistics {
 		}
 		for index, cell := range cells[:min(len(cells), len(t.header))] {
 			result.samples[index] = cmp.Or(result.samples[index], cell)
-			result.isDirectionColumn[index] = result.isDirectionColumn[index] && (cell == "" || directionLabel.MatchString(cell))
+			if t.schema.hasDirections {
+				result.directionLabels[index].addCell(cell)
+			}
 		}
+		result.hasDebitAmount = result.hasDebitAmount || t.schema.hasDirections && isDebitAmount(t.getCell(cells, "amount"))
 	}
 }
 

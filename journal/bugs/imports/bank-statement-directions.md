@@ -6,6 +6,11 @@
 
 **Cause.** Deposits had the rules of invoices, where that word is a credit note.
 
-**Fix.** `rejectDebit` has a statement's own labels. A single letter counts only in a column that has nothing but directions.
+**Fix.** `rejectDebit` has a statement's own labels. A code such as `D` is a debit in a column that mostly has directions. Elsewhere it is refused as ambiguous,
+unless the amounts have signs, and so is an unknown code among directions.
 
-**Test.** `TestOnlyTheCreditsOfABankStatementAreDeposits`.
+**What failed.** The first fix read codes only in a column of nothing but directions. A second independent test added a totals row, and every debit was deposited.
+
+**Cost.** An ignored column of other codes, such as sizes with an `S`, needs `--disable-check debits`. Labels that are all unknown still pass.
+
+**Tests.** `TestOnlyTheCreditsOfABankStatementAreDeposits` and `TestUnknownLabelInAColumnOfDirectionsDepositsNoDebit`.
