@@ -90,28 +90,76 @@ func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligat
 	return response.ResolvedIds, nil
 }
 
+// hasOtherPadding reports whether resolveIDs has changed the leading zeros of row's ID.
+func (j *importJob) hasOtherPadding(row *dayfile.Obligation) bool {
+	writtenID, isResolved := j.writtenIDs[row.Row]
+	return isResolved && lookalike.UnwrapFormula(writtenID) != lookalike.UnwrapFormula(row.ID)
+}
+
+// separatePaddedIDs follows resolveIDs if dayfile.CheckIDFormat is disabled. It restores the leading zeros of the rows that
+// this check refuses: those that differ from the debt with their resolved ID, or share that ID with another row.
+func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
+	type debtKey struct {
+		ledger     uint32
+		debtor, id string
+	}
+	var rows []*dayfile.Obligation
+	isAssigned := map[debtKey]bool{}
+	for index := range obligations {
+		if row := &obligations[index]; j.hasOtherPadding(row) {
+			rows = append(rows, row)
+		} else {
+			isAssigned[debtKey{row.Ledger, row.Debtor, row.ID}] = true
+		}
+	}
+	return j.checkPosts(rows, func(row *dayfile.Obligation, result *pb.WriteResult) {
+		key := debtKey{row.Ledger, row.Debtor, row.ID}
+		if isAssigned[key] || result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+			row.ID = lookalike.UnwrapFormula(j.writtenIDs[row.Row])
+		} else {
+			isAssigned[key] = true
+		}
+	})
+}
+
+// checkPosts passes each of rows to onResult, with the result that its post would have.
+func (j *importJob) checkPosts(rows []*dayfile.Obligation, onResult func(*dayfile.Obligation, *pb.WriteResult)) error {
+	return checkInBatches(j.ctx, rows, func(batch []*dayfile.Obligation) error {
+		request := &pb.PostObligationsRequest{}
+		for _, row := range batch {
+			request.Obligations = append(request.Obligations, buildPost(row))
+		}
+		response, err := j.api.CheckObligations(j.ctx, request)
+		if err != nil {
+			return fmt.Errorf("check the rows from row %d: %w", batch[0].Row, err)
+		}
+		for _, result := range response.Results {
+			onResult(batch[result.Index], result)
+		}
+		return nil
+	})
+}
+
+func listRowPointers(obligations []dayfile.Obligation) []*dayfile.Obligation {
+	rows := make([]*dayfile.Obligation, len(obligations))
+	for index := range obligations {
+		rows[index] = &obligations[index]
+	}
+	return rows
+}
+
 // checkAll is the dry run of postAll: the cluster says which rows it would reject, and which it already has.
 func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
-	err := checkInBatches(j.ctx, obligations, func(rows []dayfile.Obligation) error {
-		request := &pb.PostObligationsRequest{}
-		for index := range rows {
-			request.Obligations = append(request.Obligations, buildPost(&rows[index]))
+	err := j.checkPosts(listRowPointers(obligations), func(row *dayfile.Obligation, result *pb.WriteResult) {
+		switch {
+		case result.Error == nil && result.Duplicate:
+			j.summary.AlreadyPostedCount++
+		case result.Error != nil && (!j.resubmitsRejected || !isRejectedApproval(result.Error)):
+			j.addRejection(row, result.Error)
 		}
-		response, err := j.api.CheckObligations(j.ctx, request)
-		if err != nil {
-			return fmt.Errorf("check the rows from row %d: %w", rows[0].Row, err)
-		}
-		for _, result := range response.Results {
-			if result.Error != nil {
-				j.addRejection(&rows[result.Index], result.Error)
-			} else if result.Duplicate {
-				j.summary.AlreadyPostedCount++
-			}
-		}
-		_ = bar.Add(len(rows)) // A failure to draw does not concern the import.
-		return nil
+		_ = bar.Add(1) // A failure to draw does not concern the import.
 	})
 	if err == nil && j.summary.ErrorCount > 0 {
 		return fmt.Errorf("%s: rejected_row_count=%d; an import would post the other rows",

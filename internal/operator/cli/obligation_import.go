@@ -173,8 +173,10 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	reader := j.getFileFormat().NewReader(options)
 	book, err := reader.LoadObligations(j.path)
 	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
-	if err == nil && j.summary.ErrorCount == 0 && options.IsEnabled(dayfile.CheckIDFormat) {
-		err = j.resolveIDs(book.Obligations)
+	if err == nil && j.summary.ErrorCount == 0 {
+		if err = j.resolveIDs(book.Obligations); err == nil && !options.IsEnabled(dayfile.CheckIDFormat) {
+			err = j.separatePaddedIDs(book.Obligations)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -210,10 +212,7 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	defer bar.Close()
 
 	j.attempts, j.uncertainRows = map[int]*pb.PostObligationRequest{}, map[int]bool{}
-	unanswered := make([]*dayfile.Obligation, len(obligations))
-	for index := range obligations {
-		unanswered[index] = &obligations[index]
-	}
+	unanswered := listRowPointers(obligations)
 	for len(unanswered) > 0 {
 		var err error
 		unanswered, err = j.postRound(ctx, unanswered, cancel, func() {
@@ -330,7 +329,7 @@ func (j *importJob) addRejection(row *dayfile.Obligation, rejection *pb.Error) {
 	cause, writtenID := error(rejection), cmp.Or(j.writtenIDs[row.Row], row.ID)
 	if isRejectedApproval(rejection) {
 		cause = fmt.Errorf("%w; its approval was refused, and only --resubmit-rejected asks for it again", rejection)
-	} else if writtenID != row.ID && rejection.Code == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+	} else if j.hasOtherPadding(row) && rejection.Code == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
 		cause = dayfile.CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q, as a spreadsheet leaves it: %w", row.ID, rejection))
 	}
 	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: writtenID, Cause: cause})

@@ -32,9 +32,9 @@ type Book struct {
 	// those whose amount was added to an earlier row's.
 	RepeatedRowCount, SummedRowCount int
 
-	// mergesSpellings makes the spellings of an ID one ID.
-	mergesSpellings bool
-	seed            maphash.Seed
+	// mergesSpellings makes the spellings of an ID one ID. mergesFormulas does so only for a text formula and its text.
+	mergesSpellings, mergesFormulas bool
+	seed                            maphash.Seed
 	// slots is an open-addressing table of 1-based indexes into Obligations. It
 	// takes 8 bytes a row, where a map keyed by the three fields takes 90.
 	slots []uint32
@@ -90,7 +90,7 @@ func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligatio
 
 func (r *Reader) indexObligations(path string, obligations []Obligation, policy RepeatedIDPolicy) (*Book, error) {
 	book := &Book{Obligations: obligations[:0], seed: maphash.MakeSeed(), slots: make([]uint32, 2*len(obligations)+1)}
-	book.mergesSpellings = r.options.IsImport && r.options.IsEnabled(CheckIDFormat)
+	book.mergesSpellings, book.mergesFormulas = r.options.IsImport && r.options.IsEnabled(CheckIDFormat), r.options.IsImport
 	for _, obligation := range obligations {
 		slot := book.findSlot(obligation.Ledger, obligation.Debtor, obligation.ID)
 		if *slot == 0 {
@@ -127,7 +127,7 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 			cause = fmt.Errorf("the deposit of %s to %q in row %d has this ID on ledger %d too; each deposit needs its own",
 				money.Format(first.Amount, r.format.GetDecimalPlaces(first.Ledger)), first.Creditor, first.Row, first.Ledger)
 		}
-		if first.ID != obligation.ID {
+		if lookalike.UnwrapFormula(first.ID) != lookalike.UnwrapFormula(obligation.ID) {
 			cause = CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q: %w", first.ID, cause))
 		}
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
@@ -141,6 +141,9 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 func (b *Book) normalizeID(id string) string {
 	if b.mergesSpellings {
 		return lookalike.GetShortestSpelling(id)
+	}
+	if b.mergesFormulas {
+		return lookalike.UnwrapFormula(id)
 	}
 	return id
 }

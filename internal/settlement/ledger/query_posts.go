@@ -9,6 +9,7 @@ import (
 )
 
 // checkPosts gives each post the result that a new attempt of it would have now. It checks each one by itself.
+// An otherwise valid attempt whose approval was rejected gets that rejection.
 func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) historyStep {
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
 	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
@@ -58,6 +59,12 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			}
 			switch state := getClosedState(record); {
 			case state == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
+				if pb.ErrorCode(record.Verdict) != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED || result.PostResults[index].Error != nil {
+					continue
+				}
+				if repeated := repeatRejectedPost(ledgerID, &post, record); repeated.GetDuplicate() {
+					result.PostResults[index].Error = repeated.Error
+				}
 			case record.Digest == debts.ComputeDigest(post.Creditor, post.Amount, post.Attributes):
 				result.PostResults[index] = &pb.LedgerResult{Duplicate: true, ObligationState: state}
 			default:

@@ -263,13 +263,18 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 		}
 		return rejectConflict(l.config.ID, command.Debtor, command.ID)
 	}
+	return repeatRejectedPost(l.config.ID, command, record)
+}
+
+// repeatRejectedPost is repeatPost for the record of a rejected attempt.
+func repeatRejectedPost(ledgerID uint32, command *wire.Post, record machine.IDRecord) *pb.LedgerResult {
 	if command.Attempt > record.Detail {
 		return nil
 	}
-	result := rejectConflict(l.config.ID, command.Debtor, command.ID)
+	result := rejectConflict(ledgerID, command.Debtor, command.ID)
 	if code := pb.ErrorCode(record.Verdict); record.Digest == computeAttemptDigest(command) {
 		result = newRejection(code, "attempt=%d of id=%q of debtor=%q was rejected with %s on ledger=%d",
-			record.Detail, command.ID, command.Debtor, formatCode(code), l.config.ID)
+			record.Detail, command.ID, command.Debtor, formatCode(code), ledgerID)
 		result.Duplicate = true
 	}
 	return addNextAttempt(result, record.Detail)
