@@ -31,15 +31,7 @@ func TestKnownIssuePairWithOver250DebtsInEachRoundTripKeepsUp(t *testing.T) {
 	const roundCount, debtsPerRound = 5, 400
 	f := newFixture(t, newConfig())
 	for range roundCount {
-		for range debtsPerRound {
-			f.postObligation(1, "a", "b", 1)
-			f.postObligation(1, "b", "a", 1)
-		}
-		f.runStep()
-		for _, submission := range f.queued {
-			f.claimLegs(f.lockLegs(submission, 0))
-		}
-		f.queued = nil
+		f.runBusyPairRound(debtsPerRound)
 	}
 	var err error
 	if openCount := len(f.getOpenState(1).Obligations); openCount > 2*debtsPerRound {

@@ -368,14 +368,21 @@ func checkDetachedAndLagging(ctx context.Context, api *client.Client) error {
 	return fmt.Errorf("the shard has replicas=%v, expected a leader that is detached and ahead of archive-1", described.Shards[0].Replicas)
 }
 
-func TestAcceptedLossContinuesFromTheArchivesCopy(t *testing.T) {
-	t.Parallel()
+// depositWithoutArchive makes two deposits of 100, and stops the archive between them.
+func depositWithoutArchive(t *testing.T) (*clustertest.Cluster, *client.Client, func()) {
+	t.Helper()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
 	requireNextBalance(t, api, "archived", 100)
 	requireAttached(t, started.Access)
 	startArchive := started.StopProcess(firstArchiveID, false)
 	requireNextBalance(t, api, "lost", 200)
+	return started, api, startArchive
+}
+
+func TestAcceptedLossContinuesFromTheArchivesCopy(t *testing.T) {
+	t.Parallel()
+	started, api, startArchive := depositWithoutArchive(t)
 	_, restart := started.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/1"})
 	restart()
 
@@ -406,12 +413,7 @@ func checkLossBeyondArchive(ctx context.Context, access *cluster.Access) error {
 
 func TestStaleArchiveIsNoticedAtTheStartOfTheCluster(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
-	api := started.NewOperatorClient()
-	requireNextBalance(t, api, "archived", 100)
-	requireAttached(t, started.Access)
-	startArchive := started.StopProcess(firstArchiveID, false)
-	requireNextBalance(t, api, "lost", 200)
+	started, _, startArchive := depositWithoutArchive(t)
 	// Only the gateway keeps its disk, and no group serves it its settings.
 	ids := started.Config.Settings.ListNodeIDs()
 	release := killNodes(started, ids)
@@ -493,12 +495,7 @@ func TestStaleArchiveIsNoticedWhileTheGroupsTimeStandsStill(t *testing.T) {
 
 func TestStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
-	api := started.NewOperatorClient()
-	requireNextBalance(t, api, "archived", 100)
-	requireAttached(t, started.Access)
-	startArchive := started.StopProcess(firstArchiveID, false)
-	requireNextBalance(t, api, "lost", 200)
+	started, _, startArchive := depositWithoutArchive(t)
 	killNodes(started, slices.DeleteFunc(listNodesExceptArchive(started), func(id config.NodeID) bool { return id.Role == config.RoleLedger }))
 	startLedger := destroyNodes(t, started, firstLedgerIDs)
 	startArchive()
@@ -583,12 +580,7 @@ func TestSuccessorsOfEveryHostRebuildFromTheArchive(t *testing.T) {
 
 func TestKnownIssueWriteOfADetachedGroupSurvivesTheLossOfItsDisks(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
-	api := started.NewOperatorClient()
-	requireNextBalance(t, api, "archived", 100)
-	requireAttached(t, started.Access)
-	startArchive := started.StopProcess(firstArchiveID, false)
-	requireNextBalance(t, api, "lost", 200)
+	started, api, startArchive := depositWithoutArchive(t)
 	startLedger := destroyNodes(t, started, firstLedgerIDs)
 	startArchive()
 	startLedger()

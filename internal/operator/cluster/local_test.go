@@ -22,6 +22,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -312,4 +313,25 @@ func TestFaultWithoutALeaderReportsATimeout(t *testing.T) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("StartFault(%s) = %v, expected %v", pause, err, context.DeadlineExceeded)
 	}
+}
+
+func TestKnownIssueNodeWithAFullDiskKeepsRunning(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	id := config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
+	started.InjectFault(fault.Fault{Action: fault.ActionDiskFull, Target: "ledger/1"})
+	var failure error
+	clustertest.WaitUntil(t, func() error {
+		for _, crash := range started.GetCrashes() {
+			if crash.Node == id {
+				failure = crash
+				return nil
+			}
+		}
+		if reason := getNodeStatus(t, started.Access, id).GetNotReadyReason(); !strings.Contains(reason, "disk is full") {
+			return fmt.Errorf("%s has not_ready_reason=%q, expected a full disk or an exit", id, reason)
+		}
+		return nil
+	})
+	knownissue.ExpectFailure(t, "exited", failure)
 }
