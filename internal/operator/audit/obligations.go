@@ -131,7 +131,7 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event),
 					allocation.ObligationId)
 			}
-			if (state.isHeld || l.timeMS < state.dueAtMS) && !isCompletion(event) {
+			if (state.isHeld || l.timeMS < state.dueAtMS) && (!isCompletion(event) || !l.followsVersion8()) {
 				l.addViolation(checkDebt, "%s pays id=%q, which is held or not due", describeLeg(event),
 					allocation.ObligationId)
 			}

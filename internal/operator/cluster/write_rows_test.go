@@ -293,7 +293,7 @@ var exemptKinds = map[string][]string{
 	"a vault would stop the other rows; the tests of the module evm repeat them under faults": {
 		"BindVault", "AttestEvents", "LedgerCommand.bind_vault", "LedgerCommand.attest",
 	},
-	"it only selects the ledgers of a control; the CLI's tests of imports repeat it": {"ConfigureParticipantRequest.excluded_ledgers"},
+	"it only selects the ledgers of a control; the tests of gateway/controls repeat it": {"ConfigureParticipantRequest.excluded_ledgers"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

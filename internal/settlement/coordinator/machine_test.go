@@ -234,6 +234,23 @@ func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
 	}
 }
 
+func TestQueriesReportAnAcceptedLoss(t *testing.T) {
+	const lossTimeMS = 500
+	shard, history := coordinator.NewMachine(1), memory.NewHistory()
+	history.Apply(shard, &machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: 1000, LossAcceptedBeforeMS: lossTimeMS})
+	for _, query := range []*pb.CoordinatorQuery{
+		{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{WithSettlementBound: true}}},
+		{Kind: &pb.CoordinatorQuery_UndecidedUntilDate{}},
+	} {
+		encoded, err := shard.Query(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)})(history.GetReader())
+		result := &pb.CoordinatorQueryResult{}
+		if err != nil || result.UnmarshalVT(encoded) != nil ||
+			max(result.SettlementBound.GetLossAcceptedBeforeMs(), result.Day.GetLossAcceptedBeforeMs()) != lossTimeMS {
+			t.Errorf("query={%v} has result={%v} and error=%v, expected loss_accepted_before_ms=%d", query, result, err, lossTimeMS)
+		}
+	}
+}
+
 func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
 	err := coordinator.NewMachine(1).Restore(bytes.NewReader(pb.Encode(&pb.CoordinatorSnapshot{FormatVersion: 99})))
 	if err == nil || !strings.Contains(err.Error(), "format_version=99") {

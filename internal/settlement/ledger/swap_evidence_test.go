@@ -206,3 +206,12 @@ func TestLockReportOfALedgerWithLostDataIsNotMissing(t *testing.T) {
 	f.expectExcluded(escrow.Terms, 1, 2, 3)
 	f.expectMissingReport(escrow.Terms, false)
 }
+
+func TestDayQueryReportsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.history.Apply(f.ledger, &machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: firstTimeoutMS, LossAcceptedBeforeMS: startMS})
+	if result := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{}}}); result.LossAcceptedBeforeMs != startMS {
+		t.Errorf("result={%v}, expected loss_accepted_before_ms=%d", result, int64(startMS))
+	}
+}

@@ -178,6 +178,12 @@ func TestReuseOfACycleOfVersion6GetsNoOutcomeAfterALostDigest(t *testing.T) {
 	newGateway(t, cluster).requireAnswer(original, answerRefunded)
 }
 
+func TestKnownIssueRepetitionOfACycleOfVersion6IsAnsweredAfterALostDigest(t *testing.T) {
+	cluster := sim.NewClusterInVersion(t, machine.VersionContentKeys-1)
+	original := refundReservedCycle(t, cluster)
+	knownissue.ExpectFailure(t, "has answer="+answerUnavailable, compareAnswers(answerRefunded, newIsolatedGateway(t, cluster).submitCycle(original)))
+}
+
 // See journal/bugs/outcomes/reuse-overtakes-refusal.md for the proof that this test cannot pass.
 func TestKnownIssueReuseOnUnmarkedLedgersIsAConflict(t *testing.T) {
 	cluster, _ := prepareRefusal(t, 3, 4)

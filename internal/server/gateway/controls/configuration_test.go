@@ -104,3 +104,14 @@ func TestRepetitionWithoutInitialLedgersChangesNoAddedLedger(t *testing.T) {
 	f.RequireReady()
 	require.NoError(t, checkSuspensions(f, t, true, true))
 }
+
+func TestChangeForAllLedgersLeavesOutTheExcludedOnes(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
+	setSuspension(f, t, "all", true)
+	request := &pb.ConfigureParticipantRequest{RequestId: "others", Participant: "acme", Suspended: new(false), ExcludedLedgers: []uint32{2}}
+	for range 2 {
+		require.NoError(t, apitest.GetError(f.Operator.ConfigureParticipant(t.Context(), request)))
+		require.NoError(t, checkSuspensions(f, t, false, true, false))
+	}
+}
