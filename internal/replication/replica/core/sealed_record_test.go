@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // shutDownMember seals the member's record as the driver does, and returns the disk and the record on it.
@@ -133,6 +134,17 @@ func TestGuarantorAcceptsASealInAnAnswer(t *testing.T) {
 	g.bootMember(1, disk, sealed)
 	g.runFor(longAbsence)
 	g.requireNoError(g.checkCommit(g.members[:2]...))
+}
+
+func TestKnownIssueGuarantorResumesAfterARestartDuringTheReboot(t *testing.T) {
+	g := startRecordingGroupAtVersion(t, machine.VersionSealedRecords)
+	g.crashMember(g.members[2])
+	g.runFor(longAbsence)
+	disk, sealed := g.shutDownMember(g.members[0])
+	g.startMember(2, g.members[1].disk)
+	g.runFor(longAbsence)
+	g.bootMember(1, disk, sealed)
+	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
 }
 
 func TestDelayedReportRevivesNoSealedRecord(t *testing.T) {
