@@ -264,7 +264,7 @@ const (
 	VersionCaselessVaultAddresses = 8
 	// VersionTokenLimits: the registry applies pb.TokenRecords.is_by_member.
 	VersionTokenLimits = 8
-	// VersionVoidApprovals: all voids of a withdrawal share one approval, which the withdrawal's decision rejects.
+	// VersionVoidApprovals: a void that awaits an approval excludes further voids, and the withdrawal's decision rejects it.
 	VersionVoidApprovals = 8
 	// VersionActionDetails: the approval of a payment says whether it is in full and what it has paid, and the record of an
 	// operator's change of a trade has the acting party first.

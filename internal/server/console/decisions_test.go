@@ -114,7 +114,7 @@ func TestDecisionsOnWithdrawalsShowTheirTrueResult(t *testing.T) {
 		c.waitForText(t, `payout-02`)
 		apitest.ExpectError(t, c.decideWithdrawal(t, "payout-02", pb.WithdrawalVoided), pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING)
 		c.clickRowButton(t, "payout-02", "Void")
-		c.waitForText(t, `it awaits a second operator`, `void awaits approval`)
+		c.waitForText(t, `refused\. another void of the withdrawal awaits a second operator`, `void awaits approval`)
 		c.openRoute(t, "/approvals")
 		c.waitForText(t, `Approvals`, `\b1 shown`)
 		c.openRoute(t, "/withdrawals")

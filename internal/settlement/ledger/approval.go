@@ -78,13 +78,15 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 		approval, _ = l.describeWrite(command)
 	case stored != nil:
 		return l.reportPendingApproval(stored.Approval)
+	case earlierVoid != nil && command.GetDecideWithdrawal().State == pb.WithdrawalVoided:
+		// The refusal uses up the request ID, whose repetition would otherwise store a new approval after a rejection of earlierVoid.
+		return l.applyStoredWrite(command, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"another void of the withdrawal awaits a second operator as approval_id=%s on ledger=%d; decide that approval", earlierVoid.Id, l.config.ID))
 	case isOvertaking:
 		return newRejection(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
 			"an earlier write of the batch awaits a second operator on ledger=%d; this one depends on it, so repeat it after the decision", l.config.ID)
 	case l.isActorDelegated:
 		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
-	case earlierVoid != nil:
-		return l.reportPendingApproval(earlierVoid)
 	case l.approvals.GetCount() >= maxPendingApprovals:
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d writes that await an approval", l.config.ID, maxPendingApprovals)

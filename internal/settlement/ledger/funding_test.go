@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -268,10 +269,18 @@ func TestWithdrawalHasOneApprovalThatEndsWithIt(t *testing.T) {
 		olga.expectWrite(buildThreshold(10), codeSuccess)
 		requestVoid := func() string { return olga.decideWithdrawal("w", pb.WithdrawalVoided, codeApprovalPending).Approval.Id }
 		firstID := requestVoid()
-		if secondID := requestVoid(); (secondID == firstID) != isShared {
-			t.Errorf("version=%d has approval IDs %s and %s, expected is_shared=%t", version, firstID, secondID, isShared)
+		secondVoid := &pb.DecideWithdrawalRequest{Participant: "alice", Id: "w", State: pb.WithdrawalVoided, RequestId: "second-void"}
+		secondCommand := &pb.LedgerCommand{Kind: &pb.LedgerCommand_DecideWithdrawal{DecideWithdrawal: secondVoid}}
+		expectedCode := codeApprovalPending
+		if isShared {
+			expectedCode = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+		}
+		if result := pavel.expectWrite(secondCommand, expectedCode); strings.Contains(result.Error.Message, firstID) != isShared {
+			t.Errorf("version=%d has result={%v} beside approval_id=%s, expected is_shared=%t", version, result, firstID, isShared)
 		}
 		pavel.decideApproval(firstID, pb.ApprovalRejected, codeSuccess)
+		// The repetition must not store an approval that reopens the rejected void.
+		pavel.expectWrite(secondCommand, expectedCode)
 		lastID := requestVoid()
 		pavel.decideWithdrawal("w", pb.WithdrawalConfirmed, codeSuccess)
 		if result := pavel.decideApproval(lastID, pb.ApprovalRejected, codeSuccess); result.Duplicate != isShared {

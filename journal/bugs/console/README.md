@@ -13,3 +13,4 @@
 - [The console's questions did not say what a write does](questions-omit-effects.md)
 - [The console showed certain refusals as unknown results, or with a wrong reason](refusals-as-unknown.md)
 - [A rejected void applied through a second approval](void-approved-twice.md)
+- [The repetition of a second void reopened a rejected one](void-reopened-by-repetition.md)
