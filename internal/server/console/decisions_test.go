@@ -248,3 +248,25 @@ func TestApprovalSaysWhatItApproves(t *testing.T) {
 	c.waitForText(t, regexp.QuoteMeta(`id="fx"`))
 	c.requireNoText(t, `approval_id`)
 }
+
+func TestApprovalSaysThatAWithdrawalIsAlreadyPaid(t *testing.T) {
+	c, _ := startFundingTest(t)
+	requireSuccess(t)(c.api.SetApprovalThreshold(t.Context(), &pb.SetApprovalThresholdRequest{Ledger: 1, Amount: 100, RequestId: "limit"}))
+	for id, isAlreadyPaid := range map[string]bool{"flagged": true, "ordinary": false} {
+		_, err := c.api.RequestWithdrawal(t.Context(),
+			&pb.WithdrawalRequest{Ledger: 1, Participant: "mill", Amount: 500, RequestId: id, Beneficiary: "iban", IsAlreadyPaid: isAlreadyPaid})
+		apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING)
+	}
+	c.openWithToken(t, c.issueToken(t, auth.ScopeOperator, "pavel"), "/approvals")
+	if question := c.clickRowButton(t, "ordinary", "Approve"); strings.Contains(question, "paid") {
+		t.Errorf("question=%q, expected no mention of a payment without is_already_paid", question)
+	}
+	c.waitForText(t, `ordinary: done`)
+	requireMatches(t, c.clickRowButton(t, "flagged", "Approve"), `as already paid`)
+
+	c.runScript(t, `void import(new URL('approvals.js', document.querySelector('script[type=module]').src)).then(({describeApproval}) => {
+		window.description = describeApproval({ledger: 1, kind: 'ACTION_KIND_WITHDRAW', amount: '5', details: 'beneficiary="iban" unknown=7'});
+	})`)
+	c.waitForScript(t, `window.description`)
+	requireMatches(t, evaluateScript[string](t, c.browser, `window.description`), `to beneficiary iban, [^(]* \(unknown=7\)$`)
+}

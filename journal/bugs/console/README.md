@@ -1,6 +1,7 @@
 # bugs/console
 
 - [The record of operators' actions omitted approvals and faults, and exchanged a trade's parties](actions-omit-approvals.md)
+- [The console's approval did not say that a withdrawal is already paid](approval-omits-already-paid.md)
 - [The console blamed a ledger or shard while the finders were down](console-blames-ledgers.md)
 - [The console reported an applied payment as refused after the browser's resend](console-browser-resend.md)
 - [One click on Kill killed two replicas](console-fault-resend.md)

@@ -45,8 +45,9 @@ const DESCRIBERS = {
     `consent that ${describeDebt(approval)}, of which ${money} was unpaid, is written off down to a total of ` +
     `${formatMoney(approval.ledger, minAmount)}, or cancelled if that much is paid${latestDate && `, and postponed until ${latestDate}`}`,
   'deposit': ({participant, writeId}, _, money) => `deposit ${money} to ${participant}, with ID ${writeId}`,
-  'withdraw': ({participant, writeId}, {beneficiary, reference}, money) => `withdraw ${money} from ${participant}` +
-    `${beneficiary ? ` to beneficiary ${beneficiary}` : ''}${reference ? `, reference ${reference}` : ''}, with ID ${writeId}`,
+  'withdraw': ({participant, writeId}, {beneficiary, reference, already_paid: isAlreadyPaid}, money) => `withdraw ${money} from ${participant}` +
+    `${beneficiary ? ` to beneficiary ${beneficiary}` : ''}${reference ? `, reference ${reference}` : ''}, with ID ${writeId}` +
+    `${isAlreadyPaid ? ', as already paid: the member is debited at once, and nobody pays it out' : ''}`,
   'transfer': ({participant, counterparty, writeId}, _, money) => `transfer ${money} from ${participant} to ${counterparty}, with ID ${writeId}`,
   'void withdrawal': ({participant, writeId, details}, _, money) =>
     `void withdrawal ${writeId}, returning ${money} to ${participant}${details && ` (${details})`}`,
@@ -58,9 +59,19 @@ const DESCRIBERS = {
   'set approval threshold': ({amount}, _, money) => (amount === '0' ? 'remove the approval threshold' : `raise the approval threshold to ${money}`),
 };
 
-/** @param {Approval} approval */
+/** Appends the fields of details that the describer has not read, so that none is approved unseen. @param {Approval} approval */
 export function describeApproval(approval) {
   const {ledger, kind, amount, participant, details} = approval;
   const money = formatMoney(ledger, amount);
-  return DESCRIBERS[formatEnum(kind)]?.(approval, parseDetails(details), money) ?? `${formatEnum(kind)} ${money} ${participant} ${details}`;
+  const fields = parseDetails(details);
+  const unreadNames = new Set(Object.keys(fields));
+  const trackedFields = new Proxy(fields, {
+    get(target, name) {
+      unreadNames.delete(String(name));
+      return target[String(name)];
+    },
+  });
+  const description = DESCRIBERS[formatEnum(kind)]?.(approval, trackedFields, money) ?? `${formatEnum(kind)} ${money} ${participant} ${details}`;
+  return unreadNames.size === 0 || description.endsWith(details) || description.endsWith(`(${details})`) ? description
+    : `${description} (${[...unreadNames].map((name) => `${name}=${fields[name]}`).join(' ')})`;
 }
