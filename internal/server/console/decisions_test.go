@@ -270,3 +270,18 @@ func TestApprovalSaysThatAWithdrawalIsAlreadyPaid(t *testing.T) {
 	c.waitForScript(t, `window.description`)
 	requireMatches(t, evaluateScript[string](t, c.browser, `window.description`), `to beneficiary iban, [^(]* \(unknown=7\)$`)
 }
+
+func TestFailedApprovalShowsEachAmountOfATradeInItsCurrency(t *testing.T) {
+	c, f := startFundingTest(t, "ledger.2.currency=JPY")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "farm", "farm-funds", 1))
+	requireSuccess(t)(c.api.SetApprovalThreshold(t.Context(), &pb.SetApprovalThresholdRequest{Ledger: 1, Amount: 100, RequestId: "limit"}))
+	_, err := c.api.PostTrade(t.Context(),
+		&pb.PostTradeRequest{Id: "fx", Party: "mill", Counterparty: "farm", PayLedger: 1, PayAmount: 100_000, ReceiveLedger: 2, ReceiveAmount: 150_000})
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING)
+	requireSuccess(t)(f.NewParticipantClient("farm").PostTrade(t.Context(),
+		&pb.PostTradeRequest{Id: "fx", Party: "farm", Counterparty: "mill", PayLedger: 2, PayAmount: 149_000, ReceiveLedger: 1, ReceiveAmount: 100_000}))
+	c.openWithToken(t, c.issueToken(t, auth.ScopeOperator, "pavel"), "/approvals")
+	c.clickRowButton(t, "trade fx", "Approve")
+	c.waitForText(t, `the write has failed`)
+	requireMatches(t, evaluateScript[string](t, c.browser, `document.body.innerText`), `pay_amount=1,000\.00 USD`, `receive_amount=149,000 JPY`)
+}

@@ -13,5 +13,6 @@
 - [The console paid on a double click, misstated held cash, and named one blocker](double-click-and-blockers.md)
 - [The console's questions did not say what a write does](questions-omit-effects.md)
 - [The console showed certain refusals as unknown results, or with a wrong reason](refusals-as-unknown.md)
+- [The console showed a trade's second amount in the wrong currency](trade-amount-currency.md)
 - [A rejected void applied through a second approval](void-approved-twice.md)
 - [The repetition of a second void reopened a rejected one](void-reopened-by-repetition.md)

@@ -1,5 +1,6 @@
 // The failures of API calls, and their descriptions for the user.
 
+import {parseDetails} from './approvals.js';
 import {formatMoney} from './format.js';
 
 /**
@@ -74,9 +75,16 @@ export function getErrorCode(error) {
   return (error instanceof ApiError && error.detail.code) || '';
 }
 
-/** Converts the minor units in a message of the API. @param {number} ledger @param {string} message */
+/**
+ * Converts the minor units in a message of the API. A field such as pay_amount is on the message's pay_ledger, and any other on ledger.
+ * @param {number} ledger
+ * @param {string} message
+ */
 export function formatApiMessage(ledger, message) {
-  return message.replace(AMOUNT_FIELD, (text, name, amount) => (name ? `${name}=${formatMoney(ledger, amount)}` : text));
+  const fields = parseDetails(message);
+  /** @param {string} name */
+  const getLedger = (name) => (name.endsWith('_amount') && Number(fields[name.replace(/amount$/, 'ledger')])) || ledger;
+  return message.replace(AMOUNT_FIELD, (text, name, amount) => (name ? `${name}=${formatMoney(getLedger(name), amount)}` : text));
 }
 
 /** Describes the verdict on a write. Only the gateway's text names an invalid input. @param {unknown} error */
