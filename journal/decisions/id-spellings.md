@@ -11,7 +11,7 @@ A spreadsheet changes IDs, and a repeated import then posts or deposits them aga
 | Send every padding of every row as a check | 40 items of the member's quota for each row. |
 | Store numbers without their zeros | It changes the IDs that members' systems look up, and misses those already stored. |
 | A flag on each post, as deposits have | It is atomic, but puts up to 80 look-ups into the replicated path of posts, with a new wire format. |
-| **A query returns the spelling in use, and the import posts under it** | Chosen for debts. It costs one item for each row with a numeric ID, and needs no replicated rule. |
+| **A query returns the spelling in use, and the import posts under it** | Chosen for debts. It costs one item for each row, and needs no replicated rule. |
 
 `lookalike.FindSpelling` lists the spellings for both, and `GetShortestSpelling` applies the same rule within a file. A row under a known spelling is an ordinary repetition, so the ledger compares its fields, and an extended file loads instead of being refused.
 

@@ -47,12 +47,6 @@ func checkInBatches[Row any](ctx context.Context, rows []Row, check func(batch [
 
 // resolveIDs gives each row the spelling of its ID that its ledger already has, so that the row repeats that debt.
 func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
-	var rows []*dayfile.Obligation
-	for index := range obligations {
-		if lookalike.HasOtherSpellings(obligations[index].ID) {
-			rows = append(rows, &obligations[index])
-		}
-	}
 	calls, ctx := errgroup.WithContext(j.ctx)
 	calls.SetLimit(maxResolveCalls)
 	var mutex sync.Mutex
@@ -67,7 +61,7 @@ func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
 		}
 		return err
 	}
-	for batch := range slices.Chunk(rows, resolveBatchSize) {
+	for batch := range slices.Chunk(listRowPointers(obligations), resolveBatchSize) {
 		calls.Go(func() error { return checkInBatches(ctx, batch, resolveBatch) })
 	}
 	return calls.Wait()
@@ -82,6 +76,10 @@ func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligat
 	}
 	response, err := j.api.CheckObligations(ctx, request)
 	if err == nil && (len(response.ResolvedIds) != len(rows) || slices.Contains(response.ResolvedIds, "")) {
+		// Release 0.5.0 resolves no ID. Its import posts plain text as written.
+		if !slices.ContainsFunc(rows, func(row *dayfile.Obligation) bool { return lookalike.HasOtherSpellings(row.ID) }) {
+			return nil, nil
+		}
 		err = errors.New("a node of the cluster has an earlier release; repeat the import after its upgrade")
 	}
 	if err != nil {

@@ -2,6 +2,7 @@
 
 - [An import with `--disable-check id-format` posted its earlier rows again](disabled-check-posts-twice.md)
 - [A dry run omitted a row whose approval was rejected](dry-run-omits-rejected-approval.md)
+- [`INV-1` was posted beside a stored `="INV-1"`](text-beside-stored-formula.md)
 - [A dry run counted the addition of a look-alike as applied](dry-run-accepts-lookalike.md)
 - [The Python example misread files, and exited 0](example-misreads-files.md)
 - [The Python example ended with a traceback on a proxy's reply](example-proxy-replies.md)
