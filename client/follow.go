@@ -37,12 +37,19 @@ func (c *Client) FollowLedger(
 func (c *Client) FollowCycles(
 	ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error,
 ) error {
+	return c.followCyclesFrom(ctx, newStreamStart(request.StartAgeMs), request, handle)
+}
+
+func (c *Client) followCyclesFrom(
+	ctx context.Context, start streamStart, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error,
+) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
-	getStartAgeMS := measureStartAge(request.StartAgeMs)
 	open := func(ctx context.Context, request *pb.StreamCyclesRequest) (*connect.ServerStreamForClient[pb.StreamCyclesResponse], error) {
-		request.StartAgeMs = getStartAgeMS()
-		return c.StreamCycles(ctx, request)
+		if !request.FromTip {
+			return c.StreamCycles(ctx, request)
+		}
+		return openAtStart(ctx, &start, c.StreamCycles, request, &request.StartAgeMs)
 	}
 	return followStream(ctx, c, open, request, func(batch *pb.StreamCyclesResponse) error {
 		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
@@ -73,13 +80,16 @@ func (c *Client) FollowParticipant(
 func (c *Client) FollowFlatEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.FlatEventBatch) error,
 ) error {
-	getStartAgeMS := measureStartAge(request.StartAgeMs)
+	start := newStreamStart(request.StartAgeMs)
 	var cursors map[uint32]uint64
 	// unfinishedPart has the events of the messages that have repeated their ledger's cursor.
 	var unfinishedPart []*pb.FlatEvent
 	open := func(ctx context.Context, request *pb.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[pb.FlatEventBatch], error) {
-		request.StartAgeMs, cursors, unfinishedPart = getStartAgeMS(), maps.Clone(request.AfterCursors), nil
-		return c.StreamFlatEvents(ctx, request)
+		cursors, unfinishedPart = maps.Clone(request.AfterCursors), nil
+		if !hasLedgerAtTip(request) {
+			return c.StreamFlatEvents(ctx, request)
+		}
+		return openAtStart(ctx, &start, c.StreamFlatEvents, request, &request.StartAgeMs)
 	}
 	return followLedgers(ctx, c, open, request, func(batch *pb.FlatEventBatch) error {
 		if len(batch.Events) > 0 && batch.Cursor == cursors[batch.Ledger] {
@@ -92,12 +102,6 @@ func (c *Client) FollowFlatEvents(
 		cursors[batch.Ledger] = batch.Cursor
 		return handle(batch)
 	})
-}
-
-// measureStartAge returns a function for the start_age_ms of each request of a follower whose present one is ageMS.
-func measureStartAge(ageMS int64) func() int64 {
-	calledAt := time.Now()
-	return func() int64 { return max(ageMS+time.Since(calledAt).Milliseconds(), 1) }
 }
 
 // followLedgers is followStream for a participant's stream, which has a cursor for each ledger.

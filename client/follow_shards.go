@@ -22,7 +22,7 @@ func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCycl
 		defer handleMutex.Unlock()
 		return handle(batch)
 	}
-	getStartAgeMS := measureStartAge(0)
+	start := newStreamStart(0)
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error {
 		var followedCount uint32
@@ -32,8 +32,8 @@ func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCycl
 				return err
 			}
 			for isInitial := followedCount == 0; followedCount < network.GetShardCount(); followedCount++ {
-				request := &pb.StreamCyclesRequest{Shard: followedCount + 1, FromTip: isInitial, StartAgeMs: getStartAgeMS()}
-				streams.Go(func() error { return c.FollowCycles(ctx, request, handleBatch) })
+				request := &pb.StreamCyclesRequest{Shard: followedCount + 1, FromTip: isInitial}
+				streams.Go(func() error { return c.followCyclesFrom(ctx, start, request, handleBatch) })
 			}
 			select {
 			case <-ticks:

@@ -97,8 +97,8 @@ func (t *failoverTransport) startExchange(request *http.Request) (call *exchange
 		call.connection, err = t.acquireOwnConnection(request.Context(), newConnectionSet())
 	default:
 		set := t.shared
-		// The framed protocol has no compression, and sends a request as one frame.
-		if request.URL.Path == cervanev1connect.ClearingServiceStreamCyclesProcedure ||
+		// The framed protocol has no compression and no response headers, and sends a request as one frame.
+		if request.URL.Path == cervanev1connect.ClearingServiceStreamCyclesProcedure || request.Context().Value(needsHeadersKey{}) != nil ||
 			request.ContentLength <= 0 || request.ContentLength > framed.MaxRequestBytes {
 			set = t.sharedBulk
 		}

@@ -17,6 +17,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -209,10 +211,25 @@ func checkDividedPosts(t *testing.T, start startDriverFunc) {
 	expectAnswer("post 5000", "obligations[4321]")
 }
 
+// delayRequest simulates a network delay of up to 1.5 s that moves the start of request past startTimeMS. It reports
+// false, without a delay, if start_age_ms covers 1.5 s more than the start's age.
+func delayRequest(request *pb.StreamParticipantEventsRequest, startTimeMS int64) bool {
+	marginMS := startTimeMS - (time.Now().UnixMilli() - request.StartAgeMs)
+	if marginMS >= 1500 {
+		return false
+	}
+	time.Sleep(time.Duration(marginMS+10) * time.Millisecond)
+	return true
+}
+
 // The consumer stops inside the entry at cursor 9, which the ledger then loses.
 func checkStoredPosition(t *testing.T, start startDriverFunc) {
 	var streamCount atomic.Int64
 	gateway := &mockGateway{stream: func(_ context.Context, request *pb.StreamParticipantEventsRequest, stream flatStream) error {
+		// The drivers' position has start_time_ms=1.
+		if delayRequest(request, 1) {
+			return stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: 20, Events: []*pb.FlatEvent{{Id: "late start", Cursor: 20}}})
+		}
 		batch := &pb.FlatEventBatch{Ledger: 1, Cursor: 50_000}
 		number := streamCount.Add(1)
 		if number == 1 {
@@ -281,5 +298,28 @@ func (e example) checkProxy(t *testing.T) {
 	e.environment = slices.Concat(e.environment, []string{"HTTPS_PROXY=" + proxyURL, "https_proxy=" + proxyURL, "NO_PROXY=", "no_proxy="})
 	if answer := e.startDriver(t, []string{proxiedHost + ":443"}, gateway.caFile)("post"); answer != "OK\n" {
 		t.Errorf("answer=%q, expected OK", answer)
+	}
+}
+
+func TestGoFollowerRepeatsADelayedStart(t *testing.T) {
+	t.Parallel()
+	var startTimeMS atomic.Int64
+	gateway := &mockGateway{stream: func(_ context.Context, request *pb.StreamParticipantEventsRequest, stream flatStream) error {
+		event := &pb.FlatEvent{Id: "first", Cursor: 9}
+		if delayRequest(request, startTimeMS.Load()) {
+			event.Id = "late start"
+		}
+		return stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: 9, Events: []*pb.FlatEvent{event}})
+	}}
+	addresses := gateway.startServers(t, 1)
+	api, err := client.New(client.Config{Addresses: addresses, CAFile: gateway.caFile, Token: "first"})
+	require.NoError(t, err)
+	t.Cleanup(api.Close)
+	startTimeMS.Store(time.Now().UnixMilli())
+	err = api.FollowFlatEvents(t.Context(), &pb.StreamParticipantEventsRequest{FromTip: true}, func(batch *pb.FlatEventBatch) error {
+		return fmt.Errorf("event=%s", batch.Events[0].Id)
+	})
+	if actual := err.Error(); actual != "event=first" {
+		t.Errorf("the follower ended with %s, expected event=first", actual)
 	}
 }

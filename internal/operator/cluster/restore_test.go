@@ -173,14 +173,20 @@ func TestRestoreRefusesUndoneCursors(t *testing.T) {
 
 func readShardTip(t *testing.T, api *client.Client) (cursor uint64) {
 	t.Helper()
-	err := api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, FromTip: true},
-		func(batch *pb.StreamCyclesResponse) error {
-			cursor = batch.Cursor
-			return errEndOfRead
-		})
-	if !errors.Is(err, errEndOfRead) {
-		t.Fatal(err)
-	}
+	// FollowCycles may start before the tip.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	clustertest.WaitUntil(t, func() error {
+		stream, err := api.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: 1, FromTip: true})
+		if err != nil {
+			return err
+		}
+		if !stream.Receive() {
+			return errors.Join(errors.New("the stream has ended without a message"), stream.Err())
+		}
+		cursor = stream.Msg().Cursor
+		return nil
+	})
 	return cursor
 }
 

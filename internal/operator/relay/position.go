@@ -59,7 +59,7 @@ func (p *Position) buildRequest() *pb.StreamParticipantEventsRequest {
 		FromTip: p.LastFromTipLedger != 0, LastFromTipLedger: p.LastFromTipLedger,
 	}
 	if p.StartTimeMS != 0 {
-		request.StartAgeMs = time.Now().UnixMilli() - p.StartTimeMS
+		request.StartAgeMs = time.Now().UnixMilli() + 1 - p.StartTimeMS // Rounded up.
 	}
 	return request
 }

@@ -54,11 +54,10 @@ func Run(ctx context.Context, api *client.Client, position *Position, sink Sink,
 	streamCtx, stopStream := context.WithCancel(ctx)
 	defer stopStream()
 	batches, streamResult := make(chan *pb.FlatEventBatch, maxQueuedBatches), make(chan error, 1)
-	request := position.buildRequest()
 	received := &Position{Cursors: maps.Clone(position.Cursors), StartedCursors: maps.Clone(position.StartedCursors)}
 	go func() {
 		defer close(batches)
-		streamResult <- api.FollowFlatEvents(streamCtx, request, func(batch *pb.FlatEventBatch) error {
+		streamResult <- api.FollowFlatEvents(streamCtx, position.buildRequest(), func(batch *pb.FlatEventBatch) error {
 			if err := received.checkBatch(batch); err != nil {
 				return err
 			}

@@ -165,6 +165,8 @@ func TestWebhookGetsEveryEventAcrossFailuresAndARestart(t *testing.T) {
 		return sink
 	}
 	postDebts(t, f, "past")
+	// A start also gets the events within the margin for its request's delay.
+	time.Sleep(5 * time.Second)
 	stop := startRelay(t, f, path, 1, openSink())
 	clustertest.WaitUntil(t, func() error {
 		if position, err := relay.LoadPosition(path, "alice", 0); err != nil || len(position.Cursors) == 0 {

@@ -6,7 +6,7 @@
 
 **Cause.** The tip became a position only when the group answered.
 
-**Fix.** A request says how long ago its client began (`start_age_ms`), and the cursor file keeps that time. If the tip arrives more than 250 ms after it, the gateway searches the group's records backwards for the start.
+**Fix.** A request says how long ago its client began (`start_age_ms`), and the cursor file keeps that time. The gateway searches the group's records backwards for the start.
 An age needs no agreement of clocks. `FollowLedger` and `FollowParticipant` still start at their first batch: agents read their legs after it, and thousands of them should not search at once.
 
 **Failed attempt.** Comparing the records' times with the gateway's clock skipped events, because a test's ledger ran 2 s behind it.

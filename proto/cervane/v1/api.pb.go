@@ -3838,7 +3838,8 @@ type StreamParticipantEventsRequest struct {
 	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
 	ClusterId string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If not 0, from_tip means the state this long before the request, also for a ledger that answers only later. Pass the
-	// time since the first request, at least 1, so that an outage skips nothing.
+	// time since the first request plus a margin for this one's delay, so that an outage skips nothing. If the response
+	// headers of StreamFlatEvents or StreamCycles take longer than the margin, repeat the request with a larger one.
 	StartAgeMs    int64 `protobuf:"varint,7,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -183,6 +183,7 @@ class Client:
 
         following.normalize_position(position)
         failure_count, silences, ledgers = 0, following.LedgerSilences(), set(until_cursors or ())
+        requests = following.StreamRequests()
         while not is_finished():
             token = self._token
             try:
@@ -190,9 +191,11 @@ class Client:
                     network = self._transport.call_method("GetNetwork", token, {})
                     ledgers = {description["ledger"] for description in network["ledgers"]}
                 silences.begin_stream(until_cursors or ledgers.union(position.cursors))
-                request = following.build_request(position, ledgers)
+                request = requests.build_request(position, ledgers)
                 request.update(participant=participant, ledgers=list(until_cursors or ()))
-                for batch in self._transport.read_stream("StreamFlatEvents", token, request, silences.check_batch):
+                for batch in self._transport.read_stream(
+                    "StreamFlatEvents", token, request, requests.accept_response, silences.check_batch
+                ):
                     failure_count = 0
                     following.start_batch(position, batch)
                     for event in batch["events"]:

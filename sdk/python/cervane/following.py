@@ -1,5 +1,6 @@
 """The rules of a stream of flat events: how its position advances, and when it leaves its gateway."""
 
+import math
 import random
 import time
 from collections.abc import Iterable
@@ -12,6 +13,8 @@ FIRST_PARTIAL_CURSOR = 2**63
 _CURSOR_MASK = 2**46 - 1
 _MIN_SILENCE_SECONDS = 12
 _MAX_SILENCE_FACTOR = 8
+_FIRST_START_MARGIN_MS = 50
+_START_MARGIN_FACTOR = 4
 
 
 def normalize_position(position: Position) -> None:
@@ -20,13 +23,30 @@ def normalize_position(position: Position) -> None:
         setattr(position, name, {int(ledger): int(cursor) for ledger, cursor in getattr(position, name, {}).items()})
 
 
-def build_request(position: Position, ledgers: Iterable[int]) -> Message:
-    """Return the fields of the request that resumes ledgers at position."""
-    cursors = {ledger: str(cursor) for ledger, cursor in position.cursors.items()}
-    request: Message = {"afterCursors": cursors, "clusterId": position.cluster_id}
-    if position.start_time_ms and not all(ledger in cursors for ledger in ledgers):
-        request.update(fromTip=True, startAgeMs=max(int(time.time() * 1000 - position.start_time_ms), 1))
-    return request
+class StreamRequests:
+    """Builds a follower's requests. A gateway subtracts startAgeMs from the request's arrival time, so startAgeMs
+    includes a margin that must cover the request's delay."""
+
+    def __init__(self) -> None:
+        self._margin_ms = _FIRST_START_MARGIN_MS
+        self._latest_arrival_ms = math.inf
+
+    def build_request(self, position: Position, ledgers: Iterable[int]) -> Message:
+        """Return the fields of the request that resumes ledgers at position."""
+        cursors = {ledger: str(cursor) for ledger, cursor in position.cursors.items()}
+        request: Message = {"afterCursors": cursors, "clusterId": position.cluster_id}
+        self._latest_arrival_ms = math.inf
+        if position.start_time_ms and not all(ledger in cursors for ledger in ledgers):
+            self._latest_arrival_ms = time.time() * 1000 + self._margin_ms
+            request.update(fromTip=True, startAgeMs=max(math.ceil(self._latest_arrival_ms - position.start_time_ms), 1))
+        return request
+
+    def accept_response(self) -> bool:
+        """Return whether the response headers have arrived within the margin. If not, increase the margin."""
+        if time.time() * 1000 < self._latest_arrival_ms:
+            return True
+        self._margin_ms *= _START_MARGIN_FACTOR
+        return False
 
 
 def start_batch(position: Position, batch: Message) -> None:

@@ -86,10 +86,16 @@ class Transport:
         return message
 
     def read_stream(
-        self, method: str, token: str, request: Message, check_message: Callable[[Message, float], None]
+        self,
+        method: str,
+        token: str,
+        request: Message,
+        accept_response: Callable[[], bool],
+        check_message: Callable[[Message, float], None],
     ) -> Iterator[Message]:
         """Yield the messages of an endless stream, until it fails or the process forks.
 
+        accept_response is called when the response headers arrive. If it returns False, nothing is yielded.
         check_message first gets each one with the seconds of the wait for it. Its error counts as the gateway's.
         """
         body, process_id = json.dumps(request).encode(), os.getpid()
@@ -97,6 +103,8 @@ class Transport:
         with self._send_request(
             method, token, "application/connect+json", body, _STREAM_PROBE_DELAY_SECONDS
         ) as response:
+            if not accept_response():
+                return
             while process_id == os.getpid():
                 start_time = time.monotonic()
                 flags, size = _ENVELOPE.unpack(response.read(_ENVELOPE.size))

@@ -3,7 +3,7 @@
 import {setTimeout as sleep} from 'node:timers/promises';
 
 import {CervaneError, markResent, type WriteResult} from './errors.js';
-import {buildRequest, type EventBatch, finishBatch, FIRST_PARTIAL_CURSOR, LedgerSilences, startBatch} from './following.js';
+import {type EventBatch, finishBatch, FIRST_PARTIAL_CURSOR, LedgerSilences, startBatch, StreamRequests} from './following.js';
 import {
   type BusinessDay, decodeRecord, type Encoded, type Event, type Obligation, type Position, type StatementEntry,
 } from './records.js';
@@ -206,16 +206,18 @@ export class Client {
       return lastCursor <= cursor && cursor < FIRST_PARTIAL_CURSOR;
     });
     const selectedLedgers = untilDay?.ledgers.map(({ledger}) => ledger);
-    const silences = new LedgerSilences();
+    const [silences, requests] = [new LedgerSilences(), new StreamRequests()];
     for (let failureCount = 0, ledgers = selectedLedgers; !isFinished(); failureCount++) {
       const token = this.#token;
       try {
         ledgers ??= (await this.#transport.callMethod<{ledgers: {ledger: number}[]}>('GetNetwork', token, {}))
           .ledgers.map(({ledger}) => ledger);
         silences.beginStream(selectedLedgers ?? [...ledgers, ...Object.keys(position.cursors).map(Number)]);
-        const request = {participant, ledgers: selectedLedgers, ...buildRequest(position, ledgers)};
-        const checkBatch = silences.checkBatch.bind(silences);
-        for await (const batch of this.#transport.readStream<EventBatch>('StreamFlatEvents', token, request, checkBatch)) {
+        const request = {participant, ledgers: selectedLedgers, ...requests.buildRequest(position, ledgers)};
+        const batches = this.#transport.readStream<EventBatch>(
+          'StreamFlatEvents', token, request, requests.acceptResponse.bind(requests), silences.checkBatch.bind(silences),
+        );
+        for await (const batch of batches) {
           failureCount = 0;
           startBatch(position, batch);
           yield* batch.events.map(decodeRecord<Event>);

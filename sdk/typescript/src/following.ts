@@ -8,14 +8,38 @@ export const FIRST_PARTIAL_CURSOR = 2n ** 63n;
 const CURSOR_MASK = 2n ** 46n - 1n;
 const MIN_SILENCE_MS = 12_000;
 const MAX_SILENCE_FACTOR = 8;
+const FIRST_START_MARGIN_MS = 50;
+const START_MARGIN_FACTOR = 4;
 
 export interface EventBatch {ledger: number; cursor: string; clusterId: string; timeMs?: string; events: Encoded<Event>[]}
 
-/** Returns the fields of the request that resumes ledgers at position. */
-export function buildRequest({cursors, clusterId, startTimeMs}: Position, ledgers: number[]): object {
-  const request = {afterCursors: cursors, clusterId};
-  return !startTimeMs || ledgers.every((ledger) => ledger in cursors) ? request
-    : {...request, fromTip: true, startAgeMs: Math.max(Math.ceil(Date.now() - startTimeMs), 1)};
+/**
+ * Builds a follower's requests. A gateway subtracts startAgeMs from the request's arrival time, so startAgeMs includes
+ * a margin that must cover the request's delay.
+ */
+export class StreamRequests {
+  #marginMs = FIRST_START_MARGIN_MS;
+  #latestArrivalMs = Infinity;
+
+  /** Returns the fields of the request that resumes ledgers at position. */
+  buildRequest({cursors, clusterId, startTimeMs}: Position, ledgers: number[]): object {
+    const request = {afterCursors: cursors, clusterId};
+    this.#latestArrivalMs = Infinity;
+    if (!startTimeMs || ledgers.every((ledger) => ledger in cursors)) {
+      return request;
+    }
+    this.#latestArrivalMs = Date.now() + this.#marginMs;
+    return {...request, fromTip: true, startAgeMs: Math.max(Math.ceil(this.#latestArrivalMs - startTimeMs), 1)};
+  }
+
+  /** Returns whether the response headers have arrived within the margin. If not, increases the margin. */
+  acceptResponse(): boolean {
+    if (Date.now() < this.#latestArrivalMs) {
+      return true;
+    }
+    this.#marginMs *= START_MARGIN_FACTOR;
+    return false;
+  }
 }
 
 /** Records that the events of batch are about to be processed. Throws if a started log entry has been undone. */

@@ -127,16 +127,23 @@ export class Transport {
 
   /**
    * Yields the messages of an endless stream, until it fails. checkMessage first gets each one with the duration of the
-   * wait for it. Its error counts as the gateway's.
+   * wait for it. Its error counts as the gateway's. acceptResponse is called when the response headers arrive. If it
+   * returns false, nothing is yielded.
    */
   async* readStream<Response>(
-    method: string, token: string, message: object, checkMessage: (message: Response, waitedMs: number) => void,
+    method: string, token: string, message: object, acceptResponse: () => boolean,
+    checkMessage: (message: Response, waitedMs: number) => void,
   ): AsyncGenerator<Response> {
     const [attempt, body, envelope] = [{index: 0, isWaiting: true}, encodeJson(message), Buffer.alloc(ENVELOPE_BYTES)];
     envelope.writeUInt32BE(body.length, 1);
     let [buffer, waitStartMs] = [Buffer.alloc(0), performance.now()];
     try {
-      for await (const chunk of await this.#sendRequest(attempt, method, token, Buffer.concat([envelope, body]), true)) {
+      const response = await this.#sendRequest(attempt, method, token, Buffer.concat([envelope, body]), true);
+      if (!acceptResponse()) {
+        response.destroy();
+        return;
+      }
+      for await (const chunk of response) {
         buffer = Buffer.concat([buffer, chunk]);
         while (buffer.length >= ENVELOPE_BYTES && buffer.length >= ENVELOPE_BYTES + buffer.readUInt32BE(1)) {
           const [flags, end] = [buffer.readUInt8(0), ENVELOPE_BYTES + buffer.readUInt32BE(1)];

@@ -163,8 +163,9 @@ func (c *Call) Receive(message any) error {
 }
 
 // Send adds message to the response. Less than framed.MaxPayloadBytes stay unsent.
+// A nil message is Connect's request to send the response headers, which this protocol lacks.
 func (c *Call) Send(message any) error {
-	if c.sendError != nil {
+	if c.sendError != nil || message == nil {
 		return c.sendError
 	}
 	start := len(c.getUnsent()) + framed.EnvelopeBytes

@@ -21,6 +21,9 @@ func (s *Service) StreamFlatEvents(
 	if err != nil {
 		return err
 	}
+	if err := events.start.acknowledgeRequest(stream.Conn().Send); err != nil {
+		return err
+	}
 	return events.followLedgers(ctx)
 }
 

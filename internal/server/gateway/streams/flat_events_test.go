@@ -279,3 +279,32 @@ func TestFollowersFromTheTipStartAtTheirStartTime(t *testing.T) {
 		t.Errorf("the first event and the first cycle have ids=%q, expected those after the start", firstIDs)
 	}
 }
+
+func TestRecentStartSkipsNoEvent(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	alice, ctx := f.NewParticipantClient("alice"), apitest.NewTestContext(t)
+	for index := range 3 {
+		startedAt, requestID := time.Now(), fmt.Sprint("deposit-", index)
+		f.ApplyWrites(t, apitest.NewDeposit(1, "alice", requestID, 1))
+		request := &pb.StreamParticipantEventsRequest{FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds() + 1}
+		var receivedIDs []string
+		markerID, isMarkerApplied := fmt.Sprint("marker-", index), false
+		_ = alice.FollowFlatEvents(ctx, request, func(batch *pb.FlatEventBatch) error {
+			if !isMarkerApplied {
+				isMarkerApplied = true
+				f.ApplyWrites(t, apitest.NewDeposit(1, "alice", markerID, 1))
+			}
+			for _, event := range batch.Events {
+				receivedIDs = append(receivedIDs, event.RequestId)
+			}
+			if slices.Contains(receivedIDs, markerID) {
+				return errLastEvent
+			}
+			return nil
+		})
+		if !slices.Contains(receivedIDs, requestID) {
+			t.Errorf("the events have request_ids=%q, expected %q among them", receivedIDs, requestID)
+		}
+	}
+}

@@ -11,12 +11,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// maxTipDelay is how long after a client's start a group's tip still counts as its position at that start.
-	maxTipDelay = 250 * time.Millisecond
-	// firstSearchStep is the distance from the tip, in cursors, at which the search for a start begins.
-	firstSearchStep = 256
-)
+// firstSearchStep is the distance from the tip, in cursors, at which the search for a start begins.
+const firstSearchStep = 256
 
 var errRecordRead = errors.New("the first record has been read")
 
@@ -34,10 +30,19 @@ func (s *Service) getStartTime(ageMS int64) startTime {
 	return startTime{time.UnixMilli(max(time.Now().UnixMilli()-ageMS, 0)), s.getFileSettings().HistoryRetention}
 }
 
+// acknowledgeRequest sends the response headers with send, before any group is read. Their arrival gives the client an
+// upper bound of its request's delay, by which the start is later than start_age_ms says.
+func (s startTime) acknowledgeRequest(send func(any) error) error {
+	if s.time.IsZero() {
+		return nil
+	}
+	return send(nil)
+}
+
 // findCursor returns the cursor after which group has its records from the start on, given its present tipCursor.
 func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tipCursor uint64) (uint64, *pb.Error) {
 	switch age := time.Since(s.time); {
-	case s.time.IsZero() || age <= maxTipDelay:
+	case s.time.IsZero():
 		return tipCursor, nil
 	case age > s.retention:
 		return 0, pb.NewError(apierror.CursorExpired, "%s: the stream's start has age=%s, expected at most history_retention=%s",
@@ -77,7 +82,8 @@ func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Gr
 		if cursor == tipCursor {
 			return nil
 		}
-		startMS = timeMS - time.Since(s.time).Milliseconds()
+		// The age is rounded up.
+		startMS = timeMS - time.Since(s.time).Milliseconds() - 1
 		return errRecordRead
 	})
 	if errors.Is(err, errRecordRead) {

@@ -32,6 +32,9 @@ func (s *Service) StreamCycles(
 	}
 	shard, renderer := s.groups.Shards[request.Shard-1], &cycleRenderer{}
 	if start := s.getStartTime(request.StartAgeMs); request.FromTip && !start.time.IsZero() {
+		if err := start.acknowledgeRequest(stream.Conn().Send); err != nil {
+			return err
+		}
 		tip, err := readNextRecord(ctx, &shard.Group, replica.CursorTip)
 		if err == nil {
 			request.AfterCursor, err = start.findCursor(ctx, &shard.Group, tip.cursor)

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	firstStartMargin  = 50 * time.Millisecond
+	startMarginFactor = 4
+)
+
+// needsHeadersKey marks the context of a request whose response headers must arrive before its first message.
+type needsHeadersKey struct{}
+
+// streamStart is the start of a follower from the tip. A gateway subtracts start_age_ms from the request's arrival
+// time, so start_age_ms includes a margin that must cover the request's delay.
+type streamStart struct {
+	calledAt time.Time
+	// ageMS is the start's age at calledAt.
+	ageMS  int64
+	margin time.Duration
+}
+
+func newStreamStart(ageMS int64) streamStart {
+	return streamStart{calledAt: time.Now(), ageMS: max(ageMS, 0), margin: firstStartMargin}
+}
+
+// openAtStart sets ageMS, which is the start_age_ms of request, and opens a stream. If the response headers arrive
+// later than the margin, the stream may have skipped events, so it is reopened with a larger margin.
+func openAtStart[Request, Message any](
+	ctx context.Context, start *streamStart,
+	open func(context.Context, *Request) (*connect.ServerStreamForClient[Message], error), request *Request, ageMS *int64,
+) (*connect.ServerStreamForClient[Message], error) {
+	for ; ; start.margin *= startMarginFactor {
+		latestArrival := time.Now().Add(start.margin)
+		*ageMS = start.ageMS + latestArrival.Sub(start.calledAt).Milliseconds() + 1
+		attemptCtx, cancel := context.WithCancel(context.WithValue(ctx, needsHeadersKey{}, true))
+		stream, err := open(attemptCtx, request)
+		// ResponseHeader blocks until the response begins, and is empty if the request has failed.
+		if err != nil || len(stream.ResponseHeader()) == 0 || time.Now().Before(latestArrival) {
+			context.AfterFunc(ctx, cancel)
+			return stream, err
+		}
+		cancel() // Close would otherwise drain the stream.
+		_ = stream.Close()
+	}
+}
+
+// hasLedgerAtTip reports whether from_tip may apply to a ledger of request.
+func hasLedgerAtTip(request *pb.StreamParticipantEventsRequest) bool {
+	ledgers := slices.Clip(request.Ledgers)
+	if len(ledgers) == 0 {
+		// At most len(AfterCursors) ledgers precede the first one without a cursor.
+		for ledger := range min(request.LastFromTipLedger, uint32(len(request.AfterCursors))+1) {
+			ledgers = append(ledgers, ledger+1)
+		}
+	}
+	return request.FromTip && slices.ContainsFunc(ledgers, func(ledger uint32) bool {
+		_, hasCursor := request.AfterCursors[ledger]
+		return !hasCursor
+	})
+}
