@@ -2,15 +2,15 @@
 
 Each entry records one design decision, measurement or bug: the problem, every option with its numbers, and what failed. An entry
 describes the code of its time. [The manual](../README.md#documentation) describes today's, and
-[the known issues](../docs/known-issues.md) list the bugs that are still open.
+[the known issues](../README.md#known-issues) list the bugs that are still open.
 
 | Directory | Contents |
 |---|---|
 | [decisions](decisions/README.md) | Why each part is designed as it is |
 | [measurements](measurements/README.md) | Benchmarks, costs and independent checks |
-| `bugs` | Causes, fixes and tests, by area: [api](bugs/api/README.md), [audit](bugs/audit/README.md), [close](bugs/close/README.md), [console](bugs/console/README.md), [imports](bugs/imports/README.md), [members](bugs/members/README.md), [netting](bugs/netting/README.md), [outcomes](bugs/outcomes/README.md), [recovery](bugs/recovery/README.md), [replication](bugs/replication/README.md), [tests](bugs/tests/README.md), [tokens](bugs/tokens/README.md) |
+| `bugs` | Causes, fixes and tests, by area: [api](bugs/api/README.md), [audit](bugs/audit/README.md), [backup](bugs/backup/README.md), [clients](bugs/clients/README.md), [close](bugs/close/README.md), [console](bugs/console/README.md), [guards](bugs/guards/README.md), [imports](bugs/imports/README.md), [machines](bugs/machines/README.md), [members](bugs/members/README.md), [moves](bugs/moves/README.md), [netting](bugs/netting/README.md), [outcomes](bugs/outcomes/README.md), [recovery](bugs/recovery/README.md), [replication](bugs/replication/README.md), [tests](bugs/tests/README.md), [tokens](bugs/tokens/README.md), [vault](bugs/vault/README.md) |
 
-[round-results.md](round-results.md) lists each target since release 0.4.0 as met or missed. `scripts/index-journal.sh` writes the index of each directory.
+[round-results.md](round-results.md) lists each bug of release 0.5.0 as fixed, attempted or not reached. `scripts/index-journal.sh` writes the index of each directory.
 
 ## Read these first
 

@@ -12,7 +12,7 @@ for directory in decisions measurements bugs/*/; do
       name=${path##*/}
       [ "$name" != README.md ] || continue
       status=
-      if grep -qF "journal/$path" ../docs/known-issues.md; then
+      if grep -qF "journal/$path" ../README.md; then
         status=' (known issue)'
       fi
       printf -- '- [%s](%s)%s\n' "$(sed -n '1s/^#* *//p' "$path")" "$name" "$status"

@@ -6,15 +6,16 @@
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [The audit continues from a checkpoint](audit-checkpoints.md)
+- [What proves a backup complete, and what dates it](backup-proofs.md) (known issue)
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
 - [Fewer bytes for a posting](bytes-for-a-posting.md)
 - [One calendar for value dates and closes](calendar-time-zone.md)
 - [One form of leg for moves and trades](cash-legs.md)
-- [A paying cut-off waits for the ledger's open legs](close-drains-legs.md)
+- [A paying cut-off waits for the ledger's open legs](close-drains-legs.md) (known issue)
 - [Close of day](close-of-day.md)
-- [The close pays inside the ledger](close-payments.md) (known issue)
+- [The close pays inside the ledger](close-payments.md)
 - [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
@@ -22,7 +23,7 @@
 - [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
-- [Continuous backups, and the end of `reapply`](continuous-backup.md)
+- [Continuous backups, and the end of `reapply`](continuous-backup.md) (known issue)
 - [The shard's data path](coordinator-data-path.md)
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
@@ -49,12 +50,14 @@
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
 - [Which messages have generated encoders](generated-encoders.md)
 - [The group's clock](group-clock.md)
-- [Growing a running cluster](growth.md)
+- [Growing a running cluster](growth.md) (known issue)
+- [One table of guards](guard-table.md)
 - [History by account](history-by-account.md)
 - [History layout](history-layout.md)
 - [Plan and bound with the hop limit](hop-limit.md)
-- [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)
+- [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md) (known issue)
 - [A replica is ready only while it applies entries](hung-disk.md)
+- [One function decides whether two IDs are the same](id-spellings.md) (known issue)
 - [A close follows the day's work](incremental-close.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Every entry ends with a round of payments](intraday-payments.md)
@@ -78,11 +81,11 @@
 - [Sealed days move to the backup's location](moved-days.md)
 - [Moving cash between ledgers](moves.md)
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
-- [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
+- [Each fact of an outcome has one decider](one-decider-for-each-fact.md) (known issue)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Recovering from members' overload, and from a gateway's failure](overload-recovery.md) (known issue)
 - [Under overload the gateway refuses first](overload.md)
-- [The number of obligations that a leg pays](pair-window.md)
+- [The number of obligations that a leg pays](pair-window.md) (known issue)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Peak memory against release 0.4.0](peak-memory.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
@@ -100,9 +103,10 @@
 - [A restart replays a few seconds of log](restart-time.md)
 - [Retiring a ledger, and removing a gateway or a finder](retirement.md)
 - [How the SDK selects, watches and leaves a gateway](sdk-connections.md)
+- [Voting records that outlast a move or a shutdown](sealed-records.md) (known issue)
 - [A backlog of searches on `sparse`](search-backlog.md)
-- [Voting records that outlast a move or a shutdown](sealed-records.md)
 - [Joining, self-repair and draining](self-repair.md)
+- [Gateways keep a settlement bound](settlement-bound.md)
 - [A load generator and an audit on several machines](several-runners.md)
 - [A shard's takeover under load](shard-takeover.md)
 - [How soon a silent leader is replaced](silent-leader.md)
@@ -113,7 +117,7 @@
 - [State-machine versions, digests and the migration from format 1](state-machine-versions.md)
 - [Settings in the replicated state](stored-settings.md)
 - [An audit whose memory does not grow with history](streaming-audit.md)
-- [Packet loss between sites: several TCP connections for one](striped-connections.md)
+- [Packet loss between sites: several TCP connections for one](striped-connections.md) (known issue)
 - [The model of the swap](swap-model.md)
 - [Timeout staggering](timeout-staggering.md)
 - [A member's tokens are revoked by epoch](token-epochs.md) (known issue)

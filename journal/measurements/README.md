@@ -17,12 +17,12 @@
 - [What version 7 and the log archive cost in speed](cost-of-version-7.md)
 - [Failover, slow followers and the replica's CPU under load](failover-under-load.md)
 - [The checks on the finished code](final-check.md)
-- [The final runs on one machine](final-one-machine-runs.md)
+- [The final runs on one machine](final-one-machine-runs.md) (known issue)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)
 - [The independent check](independent-check.md)
 - [The latency of a cycle](latency-of-a-cycle.md)
 - [The cost of a leg](leg-cost.md)
-- [An hour at the peak, an idle cluster and half an hour of scarce cash](long-runs.md)
+- [An hour at the peak, an idle cluster and half an hour of scarce cash](long-runs.md) (known issue)
 - [The main job on one machine](main-job-on-one-machine.md)
 - [Cut the maximum circulation by falling thresholds](netting-value.md)
 - [What limits `tiered` next](next-bottlenecks.md)
@@ -33,5 +33,6 @@
 - [Why `sparse` degrades after 30 seconds](sparse-limits.md)
 - [Streams and retries at several hundred thousand postings a second](stream-scaling.md)
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
+- [The targets of version 7](targets-of-version-7.md)
 - [Generating and timing traffic with unequal amounts](unequal-workloads.md)
-- [Where the time goes](where-the-time-goes.md)
+- [Where the time goes](where-the-time-goes.md) (known issue)

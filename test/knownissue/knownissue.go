@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of open bugs, which docs/known-issues.md lists.
+// Package knownissue marks the tests of open bugs, which the README lists.
 package knownissue
 
 import (

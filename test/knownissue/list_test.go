@@ -22,7 +22,7 @@ func TestPageListsExactlyTheExpectedFailures(t *testing.T) {
 		defined = append(defined, testName.FindAllString(string(source), -1)...)
 		return err
 	}))
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
+	page, err := fs.ReadFile(root, "README.md")
 	require.NoError(t, err)
 	listed := testName.FindAllString(string(page), -1)
 	for _, name := range slices.Concat(defined, listed) {

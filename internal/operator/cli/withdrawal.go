@@ -64,6 +64,14 @@ func newWithdrawalRequestCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 			result, err := s.api.RequestWithdrawal(s.ctx, request)
+			if err == nil && request.IsAlreadyPaid && result.Withdrawal.GetState() == pb.WithdrawalPending {
+				// The result is that of the member's own repetition, which came first.
+				present, readError := s.api.GetWithdrawal(s.ctx, &pb.GetWithdrawalRequest{Ledger: key.Ledger, Participant: key.Participant, Id: request.RequestId})
+				if readError != nil || present.State == pb.WithdrawalPending {
+					return errors.Join(readError, fmt.Errorf(`id=%q was already repeated, and is still pending; do not pay it again, `+
+						`but run "cervane withdrawal confirm"`, request.RequestId))
+				}
+			}
 			return reportWithdrawalWrite(s, requestID, result, err, requestID.classifyDuplicate)
 		})
 	command.Use += " --amount DECIMAL --beneficiary ACCOUNT"

@@ -30,7 +30,7 @@ func TestUnknownLabelInAColumnOfDirectionsDepositsNoDebit(t *testing.T) {
 	if err != nil || len(book.Obligations) != 1 || book.Obligations[0].ID != "R-1" {
 		t.Errorf("book=%+v and error=%v, expected only the credit", book, err)
 	}
-	for _, labels := range [][2]string{{"X", "D"}, {"Salary", "S"}, {"C", "X"}} {
+	for _, labels := range [][2]string{{"X", "D"}, {"Salary", "S"}, {"C", "X"}, {"Credit", "Direct Debit"}} {
 		path := writeFile(t, fmt.Sprintf(header+"R-1,a,1,100.00,%s\nR-2,a,1,30.00,%s\n", labels[0], labels[1]))
 		_, err := mixedFormat.NewReader(options).LoadDeposits(path)
 		requireErrorContaining(t, err, fmt.Sprintf(`has %q in column "Kind", which may mark a debit`, labels[1]))

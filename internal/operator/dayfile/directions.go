@@ -48,10 +48,11 @@ func (d *directionLabels) isDebit(cell string) bool {
 }
 
 // mayBeDebit is true for a debitCode among other values, unless only the amounts' signs give the direction, and for an
-// unknown code in a column of which at least half are labels.
+// unknown value in a column of which at least half are labels. Beside signed amounts, a longer one is a booking text.
 func (d *directionLabels) mayBeDebit(cell string, hasSignedAmounts bool) bool {
 	if debitCode.MatchString(cell) {
 		return d.creditCount > 0 || !hasSignedAmounts
 	}
-	return d.creditCount > 0 && d.creditCount+d.debitCount >= d.otherCount && shortCode.MatchString(cell) && !creditLabel.MatchString(cell)
+	isUnknown := cell != "" && !isMinusSign(cell) && !creditLabel.MatchString(cell) && (shortCode.MatchString(cell) || !hasSignedAmounts)
+	return isUnknown && d.creditCount > 0 && d.creditCount+d.debitCount >= d.otherCount
 }

@@ -1,11 +1,13 @@
 # bugs/audit
 
+- [The audit no longer noticed a lost hold or due time](audit-adopts-lost-hold.md)
 - [After a time gap, an audit during a ledger's outage fails as incomplete](audit-after-time-gap.md)
 - [The audit excused the split of a guarded cycle](audit-excuses-guarded-split.md)
 - [After a shard's loss, the audit fails a repeated outcome](audit-fails-repeated-outcome.md)
 - [The audit failed an outcome that a gateway had given in time](audit-fails-timely-outcome.md)
+- [After the upgrade, the audit failed a correct history of release 0.5.0](audit-fails-version-7.md)
 - [The audit failed an outcome that a ledger's outage explained](audit-ignores-late-answer.md)
-- [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md)
+- [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md) (known issue)
 - [While a ledger was down, the audit passed without an open day's older history](audit-omits-open-day.md)
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)

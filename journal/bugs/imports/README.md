@@ -1,12 +1,14 @@
 # bugs/imports
 
+- [An import assumed that debts were due, and that a file was whole](assumed-meaning.md)
+- [A statement's debits were deposited, and its credits skipped](bank-statement-directions.md)
 - [An import with `--disable-check id-format` posted its earlier rows again](disabled-check-posts-twice.md)
-- [A dry run omitted a row whose approval was rejected](dry-run-omits-rejected-approval.md)
-- [`INV-1` was posted beside a stored `="INV-1"`](text-beside-stored-formula.md)
 - [A dry run counted the addition of a look-alike as applied](dry-run-accepts-lookalike.md)
+- [A dry run omitted a row whose approval was rejected](dry-run-omits-rejected-approval.md)
 - [The Python example misread files, and exited 0](example-misreads-files.md)
 - [The Python example ended with a traceback on a proxy's reply](example-proxy-replies.md)
 - [The Python example stopped at a reply without a verdict](example-stops-on-broken-reply.md)
+- [A saved file was posted or deposited again](id-spellings.md)
 - [An import dropped rows without a word](import-drops-rows.md)
 - [An import hid the quota that had stopped it](import-hides-quota.md)
 - [An import posted euros as dollars](import-ignores-header-currency.md)
@@ -23,3 +25,7 @@
 - [An import took `Main` and `pcs` for months](import-takes-prefixes-for-months.md)
 - [An import takes ordinary words for months](import-takes-words-for-months.md)
 - [An import missed dates and subtotals in spellings that it did not know](import-unknown-spellings.md)
+- [A debit with a longer label was deposited](longer-debit-label.md)
+- [Imports that could not finish](needless-refusals.md)
+- [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)
+- [`INV-1` was posted beside a stored `="INV-1"`](text-beside-stored-formula.md)

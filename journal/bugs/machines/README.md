@@ -1,4 +1,4 @@
-# Machines, moves of nodes and upgrades
+# bugs/machines
 
 - [A controller's clock kept moved nodes from starting](controller-clock.md)
 - [One crash during a drain stopped every group](crash-during-drain.md)

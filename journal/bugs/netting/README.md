@@ -1,9 +1,9 @@
 # bugs/netting
 
+- [An absent agent blocked the submissions of other members](absent-agent-blocks-submissions.md) (known issue)
 - [The advice listed a deposit that cleared nothing](advice-counts-stopped-cash.md)
 - [Funding advice hid a ledger's outage](advice-hides-outage.md)
 - [A back-off ended early](back-off-ends-early.md)
-- [An absent agent blocked the submissions of other members](absent-agent-blocks-submissions.md)
 - [A backlog collapsed a slow cluster](backlog-collapses-slow-cluster.md)
 - [An added ledger inherited a cap from another currency](cap-in-new-currency.md)
 - [The finder's checkpoint restored a rejection that a mandate had ended](checkpoint-ignores-mandate.md)

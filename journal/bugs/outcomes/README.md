@@ -2,7 +2,7 @@
 
 - [An added shard refused its first cycles](added-shard-refuses-cycles.md)
 - [One dead ledger stopped an agent on every ledger](agent-blocked-by-dead-ledger.md)
-- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md)
+- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md) (known issue)
 - [Eight dead ledgers starved an agent's locks on healthy ledgers](agent-starved-by-many-dead-ledgers.md)
 - [A refund by the shard loses the lock reports](cancellation-drops-lock-reports.md)
 - [A shard held an escrow although every ledger had answered EXPIRED](cancellation-needed-stopped-ledger.md)
@@ -38,7 +38,7 @@
 - [An agent that rejected one cycle was left out of all](rejected-cycle.md)
 - [A repeated claim was NOT_FOUND, although it had paid](repeated-claim-not-found.md)
 - [A repeated command for a cancelled debt answered INVALID_AMOUNT](repetition-after-cancellation.md)
-- [Without the shard, a reused ID got the outcome of its first use](reuse-matches-first-use.md)
+- [Without the shard, a reused ID got the outcome of its first use](reuse-matches-first-use.md) (known issue)
 - [A reuse took the ID of a refused submission](reuse-overtakes-refusal.md) (known issue)
 - [A set-off leg was claimed after its published timeout](set-off-timeout.md)
 - [A settled cycle showed a claimed leg as unseen](settled-leg-unseen.md)

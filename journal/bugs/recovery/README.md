@@ -1,5 +1,8 @@
 # bugs/recovery
 
+- [`--already-paid` passed a suspension, and an approval dropped it](already-paid-and-the-guards.md)
+- [`--already-paid` succeeded and left the withdrawal pending](already-paid-stays-pending.md)
+- [`--already-paid` through a gateway of 0.5.0 ordered a second payout](already-paid-through-old-gateway.md)
 - [A cycle with a lost leg never ended, and every backup failed](backup-after-ledger-loss.md)
 - [A group continued from a backup, and logged no loss](backup-copy-counted-as-complete.md)
 - [A backup during a close restored to statements with paid debts as unpaid](backup-during-close.md)
@@ -10,10 +13,10 @@
 - [Three caches outlived what they described](caches-after-a-loss.md)
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
+- [A group that continues empty during an upgrade ends the way back](empty-group-during-an-upgrade.md) (known issue)
 - [A healthy group reported a loss during a start](false-loss-report.md)
-- [A member of a rolled-back group reported no loss](fenced-without-loss-report.md)
+- [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)
 - [The first loss report undid a later change of members](first-report-adds-removed-member.md)
-- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
 - [A restore undid local settings silently](loss-report-local-settings.md)
 - [A loss report omitted the writes of a ledger that was slow to read](loss-report-slow-link.md)
@@ -23,7 +26,7 @@
 - [After a restore, a backed ledger guessed which request a lost payout was](lost-payout-was-guessed.md)
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
 - [No day closed again after an accepted loss](no-close-after-a-loss.md)
-- [`accept-loss` failed although its group had continued](partial-acceptance.md)
+- [`accept-loss` failed although its group had continued](partial-acceptance.md) (known issue)
 - [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
 - [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
 - [The documented restore paid a cancelled debt](reapply-cancelled-debt.md)
@@ -42,9 +45,13 @@
 - [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
+- [A day that was closed again had a negative balance](repeated-close-is-negative.md) (known issue)
+- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
+- [A restored ledger with a waiting leg could neither be funded nor resumed](restore-while-a-leg-waits.md)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
 - [The runbook ended with a member that had paid without being paid](runbook-left-cycles-split.md)
 - [A restored cluster got no loss report for its own backup](second-loss-report.md)
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)
 - [Stored settings fell behind after a loss or an interrupted addition](settings-after-a-loss.md)
 - [A ledger's accepted loss split a cycle between two intact ledgers](split-after-ledger-loss.md)
+- [Writes with a debt's ID missed a part of it after an accepted loss](writes-to-a-remainder.md)

@@ -14,6 +14,7 @@
 - [A disk from before an accepted loss never caught up](disk-from-before-accepted-loss.md)
 - [`cluster accept-loss` succeeded and left the group fenced](early-accept-loss.md)
 - [A node that restarts early in an upgrade cannot write](early-restart-during-upgrade.md)
+- [A follower whose reads hung made statements and lists fail](follower-with-hung-reads.md)
 - [One disk from before an accepted loss fenced a healthy group](gap-before-accepted-loss.md)
 - [The handover skips an old member with network latency](handover-skips-lagging-member.md)
 - [A member with a hung disk was ready, and could block an election](hung-disk.md)

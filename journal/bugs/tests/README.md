@@ -1,6 +1,6 @@
 # bugs/tests
 
-- [Fault tests missed their time bounds on an overloaded machine](bounds-without-cpu-time.md)
+- [Fault tests missed their time bounds on an overloaded machine](bounds-without-cpu-time.md) (known issue)
 - [An idle shard in the fixture of an awaited host](idle-shard-in-the-awaited-host-fixture.md)
 - [Late outcomes that were a cancelled poll](late-outcomes-of-a-cancelled-poll.md)
 - [The manual contradicted itself](manual-contradictions.md)

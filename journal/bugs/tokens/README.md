@@ -3,12 +3,14 @@
 - [An agent without a configured token stopped after 7 days](agent-token-expiry.md)
 - [Tokens escaped the revocation of their issuer in two ways](descendants-escape-revocation.md)
 - [A node with an expired certificate was ready](expired-certificate-ready.md)
+- [Expired tokens counted against a member's limit for a year](expired-tokens-fill-limit.md)
 - [A gateway rejected writes that it had applied](gateway-token-end.md)
 - [A switch after an interrupted addition of an authority locked the operator out](interrupted-authority-addition.md)
 - [An interrupted switch of the authority let its removal cut nodes off](interrupted-authority-switch.md)
 - [A new token could not be revoked by its ID](issued-token-not-listed.md)
 - [An abandoned revocation ended the replacement token](late-member-revocation.md)
 - [A removed member kept a token from a fast clock](removal-without-token-list.md)
+- [A revoked token kept moving funds beyond a partition](revocation-across-partition.md) (known issue)
 - [A revocation by a fast clock locked a member out](revocation-by-fast-clock.md)
 - [A revocation's cutoff depended on the clocks](revocation-cutoff-clocks.md)
 - [A revocation left tokens valid](revocation-gaps.md)

@@ -1,0 +1,18 @@
+# bugs/backup
+
+- [An added log archive spoiled the last cut of the old one](added-archive-splits-cycles.md)
+- [One wrong clock made backups unrestorable, or deleted them](archive-clock.md)
+- [The log archive waited for hours for a snapshot that no leader took](archive-needs-later-snapshot.md)
+- [A cut-off log archive gave a backup without confirmed writes](cut-off-archive.md)
+- [Damage elsewhere kept a group from its intact copy](damage-prevents-rebuild.md)
+- [`accept-loss --without` did not wait for a silent log archive](decision-ignores-silent-archive.md)
+- [A repeated `backup enable` reset the retention, or replaced the key](enable-resets-settings.md)
+- [Moved days were not verified, had no second copy, and could go to an empty mount point](moved-days.md) (known issue)
+- [Directory markers, versions and temporary credentials of a store](object-stores.md)
+- [One archive that was down stopped the backup of all groups](one-archive-down.md)
+- [A snapshot never reached the log archive over a slow link](refill-cancels-itself.md)
+- [A replaced log archive deleted its successor's chunks](replaced-archive-prunes.md)
+- [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
+- [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md) (known issue)
+- [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
+- [A rebuild lost confirmed writes while the group's time stood still](witness-without-index.md)

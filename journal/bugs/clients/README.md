@@ -1,0 +1,11 @@
+# bugs/clients
+
+- [Commands and pipelines misreported or never ended](commands.md)
+- [Flat events lacked a cancellation or a reference](incomplete-flat-events.md)
+- [A slow consumer never got past a large log entry](large-entry.md)
+- [The relay misjudged pipes, Kafka and URLs](relay-destinations.md)
+- [Two members' events had one ID](shared-event-ids.md)
+- [A start from the tip skipped what followed an outage](start-during-outage.md)
+- [A start time skipped its first events](start-time-skips-first-events.md)
+- [Python and TypeScript had weaker copies of the Go SDK's rules](thin-sdks.md)
+- [A consumer missed that a delivered event had been undone](undone-started-entry.md)
