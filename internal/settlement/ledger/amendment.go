@@ -67,6 +67,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 		Action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, Operator: command.Operator,
 		Amount: amount, ValueDate: command.ValueDate, DueAtMS: l.getDueTimeMS(command.ValueDate),
 	})
+	l.updateTrackedPart(found)
 	return l.reportObligation(found)
 }
 

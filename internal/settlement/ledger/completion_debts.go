@@ -56,6 +56,8 @@ func (l *Ledger) makeDebtsPayable(leg *pb.Leg, hashlock *wire.Hash) *pb.Leg {
 		}
 		if amount == target.GetAmount() {
 			l.recordCompletedDebt(leg.Payer, allocation.ObligationId, found, amount)
+		} else {
+			l.trackDebtPart(leg.Payer, allocation.ObligationId, target.GetCreditor(), target.GetAmount(), found.GetAttributes())
 		}
 	}
 	return leg

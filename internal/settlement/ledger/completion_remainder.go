@@ -26,6 +26,9 @@ const (
 	idCompletedDebt = 'K'
 	// verdictHasRemainder is that of an idCompletedDebt whose remainder is posted.
 	verdictHasRemainder = 1
+	// verdictIsTracked is that of a remainder, or of a debt that a lost leg pays in part. Digest is its current amount.
+	// It counts as completed once it has closed without a cancellation.
+	verdictIsTracked = 2
 	// keyDebtTerms, debtor, ID: a pb.Obligation with the terms that a raise gives to the remainder of that debt.
 	keyDebtTerms = 'D'
 )
@@ -81,11 +84,49 @@ func (l *Ledger) openRemainder(id string, paidAmount int64, remainder *pb.PostCo
 		record, _ := l.history.GetID(key)
 		record.Digest, record.Verdict = max(record.Digest, uint64(paidAmount)), verdictHasRemainder
 		l.history.PutID(key, record)
+		if !result.Duplicate {
+			l.trackDebtPart(remainder.Debtor, remainder.Id, l.accounts.FindNumber(remainder.Creditor), remainder.Amount, write.Post.Attributes)
+		}
 	}
 	return result
 }
 
-// findCompletedDebt returns the record of a debt that a lost leg has closed, or that has a remainder.
+// trackDebtPart lets a raise open a remainder after a payment, a cycle or a reduction has closed the part with id.
+func (l *Ledger) trackDebtPart(debtor, id string, creditor int32, amount int64, attributes wire.Attributes) {
+	key := getCompletedDebtKey(debtor, id)
+	if record, _ := l.history.GetID(key); record.Verdict != verdictHasRemainder {
+		l.history.PutID(key, machine.IDRecord{Digest: uint64(amount), Detail: uint32(creditor), Verdict: verdictIsTracked})
+		l.storeKnownDebtTerms(debtor, id, creditor, attributes)
+	}
+}
+
+// isTrackedPart reports whether the part with id has verdictIsTracked.
+func (l *Ledger) isTrackedPart(debtor, id string) bool {
+	record, _ := l.findCompletedDebt(debtor, id)
+	return record.Verdict == verdictIsTracked
+}
+
+// updateTrackedPart follows a change of the amount or the terms of part.
+func (l *Ledger) updateTrackedPart(part debts.Ref) {
+	target := part.GetRecord()
+	if debtor, id := l.accounts.GetName(target.GetDebtor()), part.GetID(); l.isTrackedPart(debtor, id) {
+		l.trackDebtPart(debtor, id, target.GetCreditor(), target.GetAmount(), part.GetAttributes())
+	}
+}
+
+// checkRaiseAwaited returns a retryable rejection if lost legs may have paid the part of the debt that command had paid.
+func (l *Ledger) checkRaiseAwaited(command *pb.PayObligationCommand, freeAmount int64) *pb.LedgerResult {
+	id := l.listDebtParts(command.Debtor, command.Id)[0].id
+	if _, isCompleted := l.findCompletedDebt(command.Debtor, id); !isCompleted && (freeAmount == 0 || !l.isTrackedPart(command.Debtor, id)) {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+		"amount=%d, but id=%q has %d left to pay after lost legs have paid it; first repeat its lost raise, if it had one",
+		command.Amount, command.Id, freeAmount)
+}
+
+// findCompletedDebt returns the record of a debt that a lost leg has closed, that has a remainder, or that is tracked and
+// has closed. It also returns any other record, with isFound=false.
 func (l *Ledger) findCompletedDebt(debtor, id string) (record machine.IDRecord, isFound bool) {
 	if l.version < machine.VersionWaitingLegs || !l.awaitsCompletion && l.completionEndedAtMS == 0 {
 		return record, false
@@ -97,7 +138,8 @@ func (l *Ledger) findCompletedDebt(debtor, id string) (record machine.IDRecord, 
 		return record, true
 	}
 	closed, _ := l.history.GetID(debts.ComputeKey(debtor, id))
-	return record, getClosedState(closed) != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED && closed.Cursor == record.Cursor
+	isPaid := record.Verdict == verdictIsTracked && closed.Detail&detailCancelRequested == 0
+	return record, getClosedState(closed) != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED && (isPaid || closed.Cursor == record.Cursor)
 }
 
 // debtPart is a debt or one of its remainders. precedingAmount is the sum of the earlier parts.
@@ -156,9 +198,13 @@ func (l *Ledger) recordCompletedDebt(debtor, id string, part debts.Ref, paidAmou
 	record, _ := l.history.GetID(key)
 	record.Digest, record.Detail, record.Cursor = uint64(paidAmount), uint32(creditor), l.cursor
 	l.history.PutID(key, record)
-	// A restored debt has its terms only in its repeated post.
+	l.storeKnownDebtTerms(debtor, id, creditor, part.GetAttributes())
+}
+
+// storeKnownDebtTerms skips a restored debt, which has its terms only in its repeated post.
+func (l *Ledger) storeKnownDebtTerms(debtor, id string, creditor int32, attributes wire.Attributes) {
 	if _, isRestored := l.history.GetID(getRestoredDebtKey(&wire.Post{Debtor: debtor, ID: id, Creditor: l.accounts.GetName(creditor)})); !isRestored {
-		l.storeDebtTerms(debtor, id, part.GetAttributes())
+		l.storeDebtTerms(debtor, id, attributes)
 	}
 }
 

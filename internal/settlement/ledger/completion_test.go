@@ -503,3 +503,51 @@ func TestCloseInTheCopyDoesNotPayWithALaterLegsFunds(t *testing.T) {
 	advanceDay(&pb.LedgerDay{Phase: pb.DayCutOff, SkipsPayments: true})
 	f.expectFunds("erin", 0, 0, 0)
 }
+
+// newFixtureWithPaidDebt has alice's debt of amount in its copy, and has completed a lost leg that pays 30 of it.
+func newFixtureWithPaidDebt(t *testing.T, amount int64) *fixture {
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: amount, Reference: "order"})
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCompletion(buildLostLegs(buildLastLeg("s", "invoice", 30)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.restartLedger()
+	return f
+}
+
+func (f *fixture) expectRemainder(id string, amount int64) {
+	f.t.Helper()
+	if debt := f.getObligation("alice", id); debt.GetAmount() != amount || debt.GetReference() != "order" {
+		f.t.Fatalf("remainder={%v}, expected id=%q with amount=%d and the reference", debt, id, amount)
+	}
+}
+
+func TestRepeatedRaiseFollowsAPaymentThatClosedTheRemainder(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithRemainder(t, &pb.PostCommand{Reference: "order"}, true)
+	f.amendInvoice(90, codeSuccess)
+	f.requireAccepted(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 30})
+	f.amendInvoice(200, codeSuccess)
+	f.expectRemainder("invoice.rest.rest", 110)
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"})
+	f.amendInvoice(300, pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
+}
+
+func TestRepeatedRaiseFollowsAReductionThatClosedTheDebt(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithPaidDebt(t, 60)
+	f.amendInvoice(30, codeSuccess)
+	f.amendInvoice(50, codeSuccess)
+	f.expectRemainder("invoice.rest", 20)
+}
+
+func TestRepeatedPaymentKeepsItsIDUntilTheRaiseIsRepeated(t *testing.T) {
+	t.Parallel()
+	for _, amount := range []int64{30, 35} {
+		f, payment := newFixtureWithPaidDebt(t, amount), &pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 10}
+		f.expectCode(payment, codePaymentsSuspended)
+		f.amendInvoice(50, codeSuccess)
+		f.requireAccepted(payment)
+		f.expectFunds("bob", 40, 0, 0)
+	}
+}

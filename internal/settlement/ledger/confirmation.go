@@ -66,6 +66,7 @@ func (l *Ledger) setConfirmation(target debts.Ref, bounds *pb.Confirmation, oper
 	if extension := previous.ModifyFields(func(fields *pb.Obligation) { fields.Confirmation = bounds }); extension != previous {
 		l.changeObligation(target, debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_CONFIRMED, Operator: operator, Extension: extension})
 	}
+	l.updateTrackedPart(target)
 }
 
 // getConfirmation returns nil unless the creditor has confirmed source.

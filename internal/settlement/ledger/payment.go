@@ -21,7 +21,7 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 		// The debt's post may be lost too.
 		return l.rejectUncompleted()
 	} else if len(parts) == 0 {
-		return l.rejectChange(command.Debtor, command.Id)
+		return cmp.Or(l.checkRaiseAwaited(command, 0), l.rejectChange(command.Debtor, command.Id))
 	}
 	found, target := parts[0], parts[0].GetRecord()
 	freeAmount := target.GetFreeAmount()
@@ -33,9 +33,9 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "":
 		return l.rejectSuspended(command.Debtor)
 	case amount > freeAmount || amount == 0:
-		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
+		return cmp.Or(l.checkRaiseAwaited(command, freeAmount), newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
 			"amount=%d, but id=%q has %d left to pay, beside pending=%d in cycles and settled=%d",
-			command.Amount, command.Id, freeAmount, target.GetPending(), target.GetSettled())
+			command.Amount, command.Id, freeAmount, target.GetPending(), target.GetSettled()))
 	}
 	if rejection := l.checkFreeFunds(target.GetDebtor(), command.Debtor, amount); rejection != nil {
 		return rejection
