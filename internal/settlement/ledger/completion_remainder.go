@@ -71,14 +71,23 @@ func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatew
 	}
 	remainder := post.BuildMessage()
 	remainder.Id, remainder.Amount = appendIDSuffix(post.ID, remainderSuffix), post.Amount-int64(record.Digest)
-	return l.openRemainder(post.ID, int64(record.Digest), remainder, gatewayRejection)
+	return l.openRemainder(post.ID, int64(record.Digest), remainder,
+		func(write *preparedWrite) *pb.LedgerResult { return l.postObligation(write, gatewayRejection) })
+}
+
+// postRaisedRemainder stores no rejection and ignores a stored one, because an amendment has no attempt number.
+func (l *Ledger) postRaisedRemainder(write *preparedWrite) *pb.LedgerResult {
+	if _, state := l.findObligation(write.Post.Debtor, write.Post.ID); write.err != nil || state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
+		return l.postObligation(write, nil)
+	}
+	return cmp.Or(l.addObligation(write, l.accounts.FindNumber(write.Post.Debtor), false), accepted)
 }
 
 // openRemainder posts remainder, the part of the debt with id beyond paidAmount.
-func (l *Ledger) openRemainder(id string, paidAmount int64, remainder *pb.PostCommand, gatewayRejection *pb.Error) *pb.LedgerResult {
+func (l *Ledger) openRemainder(id string, paidAmount int64, remainder *pb.PostCommand, applyPost func(*preparedWrite) *pb.LedgerResult) *pb.LedgerResult {
 	write := preparePostCommand(remainder)
 	l.invalidateProbes(hashPostKey(&write.Key))
-	result := l.postObligation(write, gatewayRejection)
+	result := applyPost(write)
 	if result.Error == nil && l.version >= machine.VersionWaitingLegs {
 		key := getCompletedDebtKey(remainder.Debtor, id)
 		record, _ := l.history.GetID(key)
@@ -268,7 +277,7 @@ func (l *Ledger) amendCompletedDebt(command *pb.AmendCommand, record machine.IDR
 			Debtor: command.Debtor, Id: appendIDSuffix(command.Id, remainderSuffix), Creditor: l.accounts.GetName(int32(record.Detail)), Amount: amount,
 			ValueDate: valueDate, Reference: terms.Reference, CounterpartyId: terms.CounterpartyId, Urgent: terms.Urgent, DeadlineMs: terms.DeadlineMs,
 		}
-		if result := l.openRemainder(command.Id, int64(record.Digest), post, nil); result.Error != nil {
+		if result := l.openRemainder(command.Id, int64(record.Digest), post, l.postRaisedRemainder); result.Error != nil {
 			return result
 		}
 		if found, target := l.findChangeable(post.Debtor, post.Id); target != nil && terms.Confirmation != nil {

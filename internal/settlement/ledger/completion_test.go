@@ -551,3 +551,13 @@ func TestRepeatedPaymentKeepsItsIDUntilTheRaiseIsRepeated(t *testing.T) {
 		f.expectFunds("bob", 40, 0, 0)
 	}
 }
+
+func TestRejectedRaiseDoesNotBlockTheRemainder(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithPaidDebt(t, 30)
+	f.setSuspended("alice", true)
+	f.amendInvoice(50, pb.ErrorCode_ERROR_CODE_SUSPENDED)
+	f.setSuspended("alice", false)
+	f.amendInvoice(51, codeSuccess)
+	f.expectRemainder("invoice.rest", 21)
+}
