@@ -561,3 +561,20 @@ func TestRejectedRaiseDoesNotBlockTheRemainder(t *testing.T) {
 	f.amendInvoice(51, codeSuccess)
 	f.expectRemainder("invoice.rest", 21)
 }
+
+func TestTransferThatFundsAPaidWithdrawalKeepsItsID(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.applyLossEntry(lossEntries["restore"])
+	olga, withdrawal := f.asOperator("olga"), buildWithdrawal("paid", 150)
+	withdrawal.IsAlreadyPaid = true
+	transfer := &pb.TransferCommand{RequestId: "transfer", Payer: "carol", Payee: "alice", Amount: 50}
+	olga.expectWrite(withdrawal, codePaymentsSuspended)
+	olga.expectWrite(transfer, codePaymentsSuspended)
+	f.restartLedger()
+	olga.expectWrite(&pb.TransferCommand{RequestId: "deposit", Payer: swap.Issuer, Payee: "carol", Amount: 50}, codeSuccess)
+	olga.expectWrite(transfer, codeSuccess)
+	olga.expectWrite(withdrawal, codeSuccess)
+	f.expectFunds("alice", 0, 0, 0)
+	olga.expectWrite(&pb.TransferCommand{RequestId: "unrelated", Payer: swap.Issuer, Payee: "carol", Amount: 1}, codePaymentsSuspended)
+}

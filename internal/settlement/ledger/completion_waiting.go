@@ -78,11 +78,12 @@ func (l *Ledger) lacksAwaitedFunds(participant string) bool {
 	return l.getFreeFundsByName(participant) < l.waitingLegs.outgoing[participant]+l.waitingLegs.cash[waitingPair{payer: participant}]
 }
 
-// admitFundingPayment returns nil unless admitsFundingPayments. Each rejection is retryable, because the order in which
-// lost writes are repeated must not use up their IDs. A payer that lacks the funds may afterwards receive them itself.
+// admitFundingPayment returns nil unless admitsFundingPayments, or the payment funds a paid withdrawal of a restored ledger.
+// Each rejection is retryable, because the order in which lost writes are repeated must not use up their IDs.
+// A payer that lacks the funds may afterwards receive them itself.
 func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.LedgerResult {
 	w, freeFunds := &l.waitingLegs, l.getFreeFundsByName(payer)
-	if !l.admitsFundingPayments() {
+	if !l.admitsFundingPayments() && (!l.paymentsSuspended || !l.fundsPaidWithdrawal(payee)) {
 		return nil
 	}
 	if !l.lacksAwaitedFunds(payee) {

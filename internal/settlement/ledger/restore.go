@@ -44,7 +44,7 @@ func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerRes
 	case l.admitsFundingPayments() && command.Payer == swap.Issuer && l.lacksAwaitedFunds(command.Payee):
 		// A restored ledger cannot resume before its waiting legs are funded.
 		return nil
-	case l.fundsPaidWithdrawal(command):
+	case l.fundsPaidWithdrawal(command.Payee):
 		return l.checkCompleted(command.Payer)
 	case l.isOperatorRecoveringPayouts() && (isRepeatedPayout || command.Payee != swap.Issuer):
 		return nil
@@ -64,9 +64,9 @@ func (l *Ledger) recordPaidWithdrawalResult(command *pb.TransferCommand, result 
 	}
 }
 
-// fundsPaidWithdrawal reports whether command is an operator's deposit or transfer to the payer of such a withdrawal.
-func (l *Ledger) fundsPaidWithdrawal(command *pb.TransferCommand) bool {
-	return l.backing == nil && l.actor.IsOperator() && l.waitingLegs.cash[waitingPair{payer: command.Payee}] > 0 && l.lacksAwaitedFunds(command.Payee)
+// fundsPaidWithdrawal reports whether the actor is an operator, and payee lacks the funds for such a withdrawal or for a transfer that funds one.
+func (l *Ledger) fundsPaidWithdrawal(payee string) bool {
+	return l.backing == nil && l.actor.IsOperator() && l.waitingLegs.cash[waitingPair{payer: payee}] > 0 && l.lacksAwaitedFunds(payee)
 }
 
 func (l *Ledger) isSuspendedMember(name string) bool {

@@ -18,6 +18,7 @@
 - [A healthy group reported a loss during a start](false-loss-report.md)
 - [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)
 - [The first loss report undid a later change of members](first-report-adds-removed-member.md)
+- [The transfer that funds a paid withdrawal consumed its ID](funding-transfer-consumes-its-id.md)
 - [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
 - [A restore undid local settings silently](loss-report-local-settings.md)
 - [A loss report omitted the writes of a ledger that was slow to read](loss-report-slow-link.md)
