@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // acceptLoss applies the first entry after an accepted loss, at timeMS.
@@ -577,4 +578,15 @@ func TestTransferThatFundsAPaidWithdrawalKeepsItsID(t *testing.T) {
 	olga.expectWrite(withdrawal, codeSuccess)
 	f.expectFunds("alice", 0, 0, 0)
 	olga.expectWrite(&pb.TransferCommand{RequestId: "unrelated", Payer: swap.Issuer, Payee: "carol", Amount: 1}, codePaymentsSuspended)
+}
+
+// The ledger has lost a payment of 10, a raise from 30 to 50, and the leg of 30 that followed them.
+func TestKnownIssueRepeatedPaymentIsAcceptedBeforeTheLaterRaise(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithPaidDebt(t, 30)
+	var err error
+	if result := f.executeCommand(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 10}); result.Error != nil {
+		err = fmt.Errorf("result={%v}, expected an accepted payment", result)
+	}
+	knownissue.ExpectFailure(t, "first repeat its lost raise", err)
 }
