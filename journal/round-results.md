@@ -7,7 +7,7 @@ The [known issues](../README.md#known-issues) describe what is open, and [the ta
 | Subject | State | Entries |
 |---|---|---|
 | Backups and the log archive | Fixed, except that `backup status` misses a damaged object, and a moved day has one copy | [backup](bugs/backup/README.md) |
-| Accepted losses and restores | The split cycles are fixed. Some repeated writes on a debt's remainder still go wrong | [recovery](bugs/recovery/README.md) |
+| Accepted losses and restores | The split cycles are fixed. A repeated payment can need its debt's later raise first | [recovery](bugs/recovery/README.md) |
 | Drains, repairs and upgrades | Fixed. An orderly reboot was tested only with a mock of `systemctl` | [machines](bugs/machines/README.md) |
 | The close and the order of debts | Fixed | [close](bugs/close/README.md) |
 | Moves and trades | Fixed, except that a trade reads `SETTLED` early while its second ledger is down | [moves](bugs/moves/README.md) |
