@@ -213,8 +213,13 @@ func checkDividedPosts(t *testing.T, start startDriverFunc) {
 
 // delayRequest simulates a network delay of up to 1.5 s that moves the start of request past startTimeMS. It reports
 // false, without a delay, if start_age_ms covers 1.5 s more than the start's age.
-func delayRequest(request *pb.StreamParticipantEventsRequest, startTimeMS int64) bool {
+// The first request, for which it sets hasRequested, must have a small margin. A real delay only lowers the measured one.
+func delayRequest(t *testing.T, hasRequested *atomic.Bool, request *pb.StreamParticipantEventsRequest, startTimeMS int64) bool {
+	const maxFirstMarginMS = 100
 	marginMS := startTimeMS - (time.Now().UnixMilli() - request.StartAgeMs)
+	if !hasRequested.Swap(true) && marginMS > maxFirstMarginMS {
+		t.Errorf("the first request has margin_ms=%d, expected at most %d", marginMS, maxFirstMarginMS)
+	}
 	if marginMS >= 1500 {
 		return false
 	}
@@ -225,9 +230,10 @@ func delayRequest(request *pb.StreamParticipantEventsRequest, startTimeMS int64)
 // The consumer stops inside the entry at cursor 9, which the ledger then loses.
 func checkStoredPosition(t *testing.T, start startDriverFunc) {
 	var streamCount atomic.Int64
+	var hasRequested atomic.Bool
 	gateway := &mockGateway{stream: func(_ context.Context, request *pb.StreamParticipantEventsRequest, stream flatStream) error {
 		// The drivers' position has start_time_ms=1.
-		if delayRequest(request, 1) {
+		if delayRequest(t, &hasRequested, request, 1) {
 			return stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: 20, Events: []*pb.FlatEvent{{Id: "late start", Cursor: 20}}})
 		}
 		batch := &pb.FlatEventBatch{Ledger: 1, Cursor: 50_000}
@@ -304,9 +310,10 @@ func (e example) checkProxy(t *testing.T) {
 func TestGoFollowerRepeatsADelayedStart(t *testing.T) {
 	t.Parallel()
 	var startTimeMS atomic.Int64
+	var hasRequested atomic.Bool
 	gateway := &mockGateway{stream: func(_ context.Context, request *pb.StreamParticipantEventsRequest, stream flatStream) error {
 		event := &pb.FlatEvent{Id: "first", Cursor: 9}
-		if delayRequest(request, startTimeMS.Load()) {
+		if delayRequest(t, &hasRequested, request, startTimeMS.Load()) {
 			event.Id = "late start"
 		}
 		return stream.Send(&pb.FlatEventBatch{Ledger: 1, Cursor: 9, Events: []*pb.FlatEvent{event}})

@@ -167,10 +167,15 @@ func TestWebhookGetsEveryEventAcrossFailuresAndARestart(t *testing.T) {
 	postDebts(t, f, "past")
 	// A start also gets the events within the margin for its request's delay.
 	time.Sleep(5 * time.Second)
+	earliestStartMS := time.Now().UnixMilli()
 	stop := startRelay(t, f, path, 1, openSink())
 	clustertest.WaitUntil(t, func() error {
-		if position, err := relay.LoadPosition(path, "alice", 0); err != nil || len(position.Cursors) == 0 {
+		position, err := relay.LoadPosition(path, "alice", 0)
+		if err != nil || len(position.Cursors) == 0 {
 			return errors.Join(err, errors.New("no cursor is saved"))
+		}
+		if position.StartTimeMS < earliestStartMS {
+			t.Errorf("the saved position has start_time_ms=%d, expected at least %d", position.StartTimeMS, earliestStartMS)
 		}
 		return nil
 	})

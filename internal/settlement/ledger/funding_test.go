@@ -278,6 +278,9 @@ func TestWithdrawalHasOneApprovalThatEndsWithIt(t *testing.T) {
 		if result := pavel.expectWrite(secondCommand, expectedCode); strings.Contains(result.Error.Message, firstID) != isShared {
 			t.Errorf("version=%d has result={%v} beside approval_id=%s, expected is_shared=%t", version, result, firstID, isShared)
 		}
+		if result := olga.decideWithdrawal("w", pb.WithdrawalVoided, expectedCode); strings.Contains(result.Error.Message, firstID) != isShared {
+			t.Errorf("version=%d has result={%v} for the first operator's second void, expected is_shared=%t", version, result, isShared)
+		}
 		pavel.decideApproval(firstID, pb.ApprovalRejected, codeSuccess)
 		// The repetition must not store an approval that reopens the rejected void.
 		pavel.expectWrite(secondCommand, expectedCode)

@@ -14,3 +14,4 @@ The headers follow the arrival, so an accepted stream starts no later than reque
 **Cost.** Each start waits for one log entry and a search. A slow link takes a few more requests. Events from up to one margin before the start can be delivered.
 
 **Test.** `TestRecentStartSkipsNoEvent`, `TestGoFollowerRepeatsADelayedStart`, and the packages' rule "stored position".
+The last two bound each SDK's first margin to 100 ms. The relay's and the gateway's tests leave 5 s between the earlier events and the start, because a slow request widens the margin, so they bound the gateway's search only to 5 s.
