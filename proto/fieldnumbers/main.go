@@ -26,7 +26,7 @@ var messages = []proto.Message{
 	&pb.LockRecord{}, &pb.Obligation{}, &pb.ObligationEvent{}, &pb.ObligationProgress{}, &pb.SwapTerms{},
 	&pb.TransferEvent{}, &pb.CoordinatorSnapshot{}, &pb.Cycle{}, &pb.LogEntry{}, &pb.RegistrySnapshot{},
 	&pb.StreamCyclesResponse{}, &pb.SubmitCyclesRequest{}, &pb.SubmitCyclesResponse{}, &pb.SubmitResult{},
-	&pb.WriteBatchRequest{},
+	&pb.WriteBatchRequest{}, &pb.Write{}, &pb.PostObligationRequest{}, &pb.WriteBatchResponse{}, &pb.WriteResult{},
 }
 
 // formatGoName returns the Go name of a field, with ID and MS in capitals.

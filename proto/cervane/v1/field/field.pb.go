@@ -371,3 +371,61 @@ const (
 const (
 	WriteBatchRequestWrites = 1
 )
+
+// The fields of Write.
+const (
+	WritePost                 = 1
+	WriteAmend                = 2
+	WriteCancel               = 3
+	WriteTransfer             = 4
+	WriteDeposit              = 5
+	WriteWithdraw             = 6
+	WritePay                  = 7
+	WriteHold                 = 8
+	WriteRequestWithdrawal    = 9
+	WriteDecideWithdrawal     = 10
+	WriteDecideApproval       = 11
+	WriteSetApprovalThreshold = 12
+	WritePostTrade            = 40
+	WriteCancelTrade          = 41
+	WriteSettings             = 30
+	WriteConfirm              = 31
+)
+
+// The fields of PostObligationRequest.
+const (
+	PostObligationRequestLedger         = 1
+	PostObligationRequestDebtor         = 2
+	PostObligationRequestID             = 3
+	PostObligationRequestCreditor       = 4
+	PostObligationRequestAmount         = 5
+	PostObligationRequestCurrency       = 6
+	PostObligationRequestAttempt        = 10
+	PostObligationRequestValueDate      = 11
+	PostObligationRequestReference      = 12
+	PostObligationRequestCounterpartyID = 13
+	PostObligationRequestUrgent         = 21
+	PostObligationRequestDeadlineMS     = 22
+)
+
+// The fields of WriteBatchResponse.
+const (
+	WriteBatchResponseResults     = 1
+	WriteBatchResponseResolvedIds = 2
+)
+
+// The fields of WriteResult.
+const (
+	WriteResultIndex           = 1
+	WriteResultError           = 2
+	WriteResultDuplicate       = 3
+	WriteResultObligation      = 4
+	WriteResultAccount         = 5
+	WriteResultCursor          = 6
+	WriteResultTimeMS          = 7
+	WriteResultObligationState = 8
+	WriteResultResent          = 9
+	WriteResultWithdrawal      = 250
+	WriteResultApproval        = 251
+	WriteResultTrade           = 40
+)
