@@ -1964,7 +1964,7 @@ type MemberReport struct {
 	IsFenced         bool   `protobuf:"varint,15,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The median of the members' wall clocks at wall_time_ns.
 	MedianWallTimeNs int64 `protobuf:"varint,16,opt,name=median_wall_time_ns,json=medianWallTimeNs,proto3" json:"median_wall_time_ns,omitempty"`
-	// Set in a question by a follower that applies entries too slowly: the leader briefly refuses new work.
+	// Set in a question by a follower that applies entries too slowly. If a majority does, the leader briefly refuses new work.
 	RequestsThrottling bool `protobuf:"varint,18,opt,name=requests_throttling,json=requestsThrottling,proto3" json:"requests_throttling,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
@@ -2013,7 +2013,9 @@ type MemberReport struct {
 	// Set in an answer: the sender's log is still the proven copy from the log archive, and has every known commit.
 	HasProvenCopy bool `protobuf:"varint,65,opt,name=has_proven_copy,json=hasProvenCopy,proto3" json:"has_proven_copy,omitempty"`
 	// Set in an answer, unless all replicas share a machine.
-	Candidacy     *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
+	Candidacy *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
+	// Set in an answer by a follower that can skip its backlog with a snapshot: the size of its unapplied log.
+	BacklogBytes  int64 `protobuf:"varint,91,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2330,13 @@ func (x *MemberReport) GetCandidacy() *Candidacy {
 	return nil
 }
 
+func (x *MemberReport) GetBacklogBytes() int64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
+}
+
 // Candidacy says how well a replica would serve as the leader, or a finder as the active one.
 type Candidacy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2338,9 +2347,15 @@ type Candidacy struct {
 	// What the replica's CPU, links and disk would have added to a commit in the last second.
 	DelayNs int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	// The peers that have answered it in that second. For a finder, the ledgers that it hears.
-	ReachedCount  uint32 `protobuf:"varint,4,opt,name=reached_count,json=reachedCount,proto3" json:"reached_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReachedCount uint32 `protobuf:"varint,4,opt,name=reached_count,json=reachedCount,proto3" json:"reached_count,omitempty"`
+	// The time for which inputs have waited in its queue in that second, and still wait.
+	BacklogNs int64 `protobuf:"varint,5,opt,name=backlog_ns,json=backlogNs,proto3" json:"backlog_ns,omitempty"`
+	// The share of that second that it spent on the work that every node of its role performs.
+	BusyShare float32 `protobuf:"fixed32,6,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	// The rounds for which the holder of the role must be overloaded before this node takes the role, or 0 if it cannot.
+	TakeoverRoundCount uint32 `protobuf:"varint,7,opt,name=takeover_round_count,json=takeoverRoundCount,proto3" json:"takeover_round_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Candidacy) Reset() {
@@ -2397,6 +2412,27 @@ func (x *Candidacy) GetDelayNs() int64 {
 func (x *Candidacy) GetReachedCount() uint32 {
 	if x != nil {
 		return x.ReachedCount
+	}
+	return 0
+}
+
+func (x *Candidacy) GetBacklogNs() int64 {
+	if x != nil {
+		return x.BacklogNs
+	}
+	return 0
+}
+
+func (x *Candidacy) GetBusyShare() float32 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *Candidacy) GetTakeoverRoundCount() uint32 {
+	if x != nil {
+		return x.TakeoverRoundCount
 	}
 	return 0
 }
@@ -3216,7 +3252,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xc5\r\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xea\r\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3261,15 +3297,21 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11predecessor_index\x18: \x01(\x04R\x10predecessorIndex\x12*\n" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
-	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacyB\x11\n" +
+	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x12#\n" +
+	"\rbacklog_bytes\x18[ \x01(\x03R\fbacklogBytesB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\x80\x01\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\xf0\x01\n" +
 	"\tCandidacy\x12\x1f\n" +
 	"\vis_eligible\x18\x01 \x01(\bR\n" +
 	"isEligible\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12#\n" +
-	"\rreached_count\x18\x04 \x01(\rR\freachedCount\"z\n" +
+	"\rreached_count\x18\x04 \x01(\rR\freachedCount\x12\x1d\n" +
+	"\n" +
+	"backlog_ns\x18\x05 \x01(\x03R\tbacklogNs\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18\x06 \x01(\x02R\tbusyShare\x120\n" +
+	"\x14takeover_round_count\x18\a \x01(\rR\x12takeoverRoundCount\"z\n" +
 	"\vRecordedLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +

@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -1596,6 +1597,13 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BacklogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Candidacy != nil {
 		size, err := m.Candidacy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1949,6 +1957,22 @@ func (m *Candidacy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakeoverRoundCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakeoverRoundCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.BusyShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.BusyShare))))
+		i--
+		dAtA[i] = 0x35
+	}
+	if m.BacklogNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogNs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ReachedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedCount))
@@ -3265,6 +3289,9 @@ func (m *MemberReport) SizeVT() (n int) {
 		l = m.Candidacy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BacklogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3286,6 +3313,15 @@ func (m *Candidacy) SizeVT() (n int) {
 	}
 	if m.ReachedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedCount))
+	}
+	if m.BacklogNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogNs))
+	}
+	if m.BusyShare != 0 {
+		n += 5
+	}
+	if m.TakeoverRoundCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakeoverRoundCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8148,6 +8184,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
+			}
+			m.BacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8272,6 +8327,55 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReachedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogNs", wireType)
+			}
+			m.BacklogNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.BusyShare = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverRoundCount", wireType)
+			}
+			m.TakeoverRoundCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakeoverRoundCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
