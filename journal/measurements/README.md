@@ -31,6 +31,7 @@
 - [Submitted cycles on 1, 2 and 4 shards](shard-scaling.md)
 - [Stalls of a large ledger](snapshot-stalls.md)
 - [Why `sparse` degrades after 30 seconds](sparse-limits.md)
+- [The speed of version 8](speed-of-version-8.md)
 - [Streams and retries at several hundred thousand postings a second](stream-scaling.md)
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
 - [The targets of version 7](targets-of-version-7.md)
