@@ -67,7 +67,7 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 			Name: "tiered-peak", Summary: "The required peak on tiered traffic: 40,000 participants, 2,000 cycles/s",
 			Target: "p50 <= 380 ms and p99 <= 570 ms on at most 2 cores, with flat memory", Load: peak,
 		},
-		{Name: "idle", Summary: "A cluster without traffic", Target: "at most 0.5 cores, with flat memory", Load: idle},
+		{Name: "idle", Summary: "A cluster without traffic", Target: "at most 0.2 cores, with flat memory", Load: idle},
 	}
 }
 
@@ -105,7 +105,7 @@ func listRecoveryCases(tiered Load) []Benchmark {
 		{
 			Name:    "failover",
 			Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
-			Target:  "no cycle delayed by more than 2 s", Load: failover,
+			Target:  "no cycle delayed by more than 1.5 s", Load: failover,
 			execute: measureFaults(killLedgerLeader, killCoordinatorLeader, killFinder),
 		},
 		{
@@ -171,7 +171,7 @@ func listSubmissionCases(peak Load) []Benchmark {
 	return []Benchmark{
 		{
 			Name: "settlement", Summary: "Submitted cycles without commit delay, at fixed concurrency",
-			Target: "twice the PostgreSQL escrow design on the same cores", Load: submitted,
+			Target: "three times the PostgreSQL escrow design on the same cores", Load: submitted,
 			Overrides: []string{"min_commit_delay=0s", "max_commit_delay=0s"},
 		},
 		{
