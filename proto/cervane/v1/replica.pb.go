@@ -273,6 +273,12 @@ type WitnessReport struct {
 	RecordingSinceMs int64 `protobuf:"varint,20,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
 	// Like committed_time_ms, for the entry's index within the loss epoch of committed_term.
 	CommittedIndex uint64 `protobuf:"varint,21,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	// The wall time since which the node has kept its witness file in memory, so its machine has not rebooted since.
+	InMemorySinceMs int64 `protobuf:"varint,22,opt,name=in_memory_since_ms,json=inMemorySinceMs,proto3" json:"in_memory_since_ms,omitempty"`
+	// Set only in the merged report of a query: the group's log archive has not answered.
+	IsArchiveSilent bool `protobuf:"varint,23,opt,name=is_archive_silent,json=isArchiveSilent,proto3" json:"is_archive_silent,omitempty"`
+	// Set only in a replica's marker file: the latest time of a commit that the last accepted loss has given up.
+	AcceptedTimeMs int64 `protobuf:"varint,24,opt,name=accepted_time_ms,json=acceptedTimeMs,proto3" json:"accepted_time_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -387,6 +393,27 @@ func (x *WitnessReport) GetRecordingSinceMs() int64 {
 func (x *WitnessReport) GetCommittedIndex() uint64 {
 	if x != nil {
 		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetInMemorySinceMs() int64 {
+	if x != nil {
+		return x.InMemorySinceMs
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetIsArchiveSilent() bool {
+	if x != nil {
+		return x.IsArchiveSilent
+	}
+	return false
+}
+
+func (x *WitnessReport) GetAcceptedTimeMs() int64 {
+	if x != nil {
+		return x.AcceptedTimeMs
 	}
 	return 0
 }
@@ -577,8 +604,10 @@ type StoredWitnessCommits struct {
 	Terms   map[string]*WitnessedTerms `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The wall time of the file's creation.
 	RecordingSinceMs int64 `protobuf:"varint,10,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// WitnessReport.in_memory_since_ms. It is ignored in the file on disk.
+	InMemorySinceMs int64 `protobuf:"varint,11,opt,name=in_memory_since_ms,json=inMemorySinceMs,proto3" json:"in_memory_since_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredWitnessCommits) Reset() {
@@ -635,6 +664,13 @@ func (x *StoredWitnessCommits) GetTerms() map[string]*WitnessedTerms {
 func (x *StoredWitnessCommits) GetRecordingSinceMs() int64 {
 	if x != nil {
 		return x.RecordingSinceMs
+	}
+	return 0
+}
+
+func (x *StoredWitnessCommits) GetInMemorySinceMs() int64 {
+	if x != nil {
+		return x.InMemorySinceMs
 	}
 	return 0
 }
@@ -1599,7 +1635,9 @@ type MemberStatus struct {
 	// the predecessor. Its log is empty, or is the log archive's copy.
 	AwaitsPredecessor bool `protobuf:"varint,86,opt,name=awaits_predecessor,json=awaitsPredecessor,proto3" json:"awaits_predecessor,omitempty"`
 	// As Candidacy.delay_ns.
-	DelayNs       int64 `protobuf:"varint,90,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	DelayNs int64 `protobuf:"varint,90,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	// A majority may have rebooted with old disks, and only the silent log archive keeps the replica fenced.
+	AwaitsArchive bool `protobuf:"varint,95,opt,name=awaits_archive,json=awaitsArchive,proto3" json:"awaits_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1866,13 @@ func (x *MemberStatus) GetDelayNs() int64 {
 		return x.DelayNs
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetAwaitsArchive() bool {
+	if x != nil {
+		return x.AwaitsArchive
+	}
+	return false
 }
 
 // ArchiveStatus is a leader's view of its group's log archive.
@@ -2860,8 +2905,10 @@ type LogEntry struct {
 	CompressedRequests []byte `protobuf:"bytes,12,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
 	// With renews_archive_lease: the ArchiveLeaseToken.archive_id of the archive that holds the lease, or 0.
 	LeaseArchiveId uint32 `protobuf:"varint,13,opt,name=lease_archive_id,json=leaseArchiveId,proto3" json:"lease_archive_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 8: the other groups' commits that the leader has witnessed since its previous entry with requests.
+	WitnessedCommits []*GroupCommit `protobuf:"bytes,20,rep,name=witnessed_commits,json=witnessedCommits,proto3" json:"witnessed_commits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -2950,6 +2997,65 @@ func (x *LogEntry) GetLeaseArchiveId() uint32 {
 	return 0
 }
 
+func (x *LogEntry) GetWitnessedCommits() []*GroupCommit {
+	if x != nil {
+		return x.WitnessedCommits
+	}
+	return nil
+}
+
+type GroupCommit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Commit        *SavedCommit           `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupCommit) Reset() {
+	*x = GroupCommit{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupCommit) ProtoMessage() {}
+
+func (x *GroupCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
+func (*GroupCommit) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GroupCommit) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupCommit) GetCommit() *SavedCommit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 // GroupSettings is the part of a group's replicated state that only an operator changes.
 type GroupSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2980,7 +3086,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[32]
+	mi := &file_cervane_v1_replica_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3098,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[32]
+	mi := &file_cervane_v1_replica_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3111,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -3100,7 +3206,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xae\x04\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xb1\x05\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -3114,7 +3220,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x15is_unserved_successor\x18\n" +
 	" \x01(\bR\x13isUnservedSuccessor\x12,\n" +
 	"\x12recording_since_ms\x18\x14 \x01(\x03R\x10recordingSinceMs\x12'\n" +
-	"\x0fcommitted_index\x18\x15 \x01(\x04R\x0ecommittedIndex\"}\n" +
+	"\x0fcommitted_index\x18\x15 \x01(\x04R\x0ecommittedIndex\x12+\n" +
+	"\x12in_memory_since_ms\x18\x16 \x01(\x03R\x0finMemorySinceMs\x12*\n" +
+	"\x11is_archive_silent\x18\x17 \x01(\bR\x0fisArchiveSilent\x12(\n" +
+	"\x10accepted_time_ms\x18\x18 \x01(\x03R\x0eacceptedTimeMs\"}\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
@@ -3127,14 +3236,15 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\vSavedCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9a\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc7\x03\n" +
 	"\x14StoredWitnessCommits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
 	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x12A\n" +
 	"\x05terms\x18\x03 \x03(\v2+.cervane.v1.StoredWitnessCommits.TermsEntryR\x05terms\x12,\n" +
 	"\x12recording_since_ms\x18\n" +
-	" \x01(\x03R\x10recordingSinceMs\x1aS\n" +
+	" \x01(\x03R\x10recordingSinceMs\x12+\n" +
+	"\x12in_memory_since_ms\x18\v \x01(\x03R\x0finMemorySinceMs\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\x1aT\n" +
@@ -3215,7 +3325,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xda\b\n" +
+	"\b_version\"\x81\t\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -3246,7 +3356,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\x123\n" +
 	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopy\x12-\n" +
 	"\x12awaits_predecessor\x18V \x01(\bR\x11awaitsPredecessor\x12\x19\n" +
-	"\bdelay_ns\x18Z \x01(\x03R\adelayNsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
+	"\bdelay_ns\x18Z \x01(\x03R\adelayNs\x12%\n" +
+	"\x0eawaits_archive\x18_ \x01(\bR\rawaitsArchiveJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
@@ -3343,7 +3454,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"A\n" +
 	"\rLoggedRequest\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\rR\x06caller\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xd7\x02\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x9d\x03\n" +
 	"\bLogEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
@@ -3354,7 +3465,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x120\n" +
 	"\x14renews_archive_lease\x18\v \x01(\bR\x12renewsArchiveLease\x12/\n" +
 	"\x13compressed_requests\x18\f \x01(\fR\x12compressedRequests\x12(\n" +
-	"\x10lease_archive_id\x18\r \x01(\rR\x0eleaseArchiveId\"\xf5\x03\n" +
+	"\x10lease_archive_id\x18\r \x01(\rR\x0eleaseArchiveId\x12D\n" +
+	"\x11witnessed_commits\x18\x14 \x03(\v2\x17.cervane.v1.GroupCommitR\x10witnessedCommits\"T\n" +
+	"\vGroupCommit\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12/\n" +
+	"\x06commit\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x06commit\"\xf5\x03\n" +
 	"\rGroupSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +
@@ -3415,7 +3530,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -3452,28 +3567,29 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 32: cervane.v1.SnapshotChunk
 	(*LoggedRequest)(nil),        // 33: cervane.v1.LoggedRequest
 	(*LogEntry)(nil),             // 34: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 35: cervane.v1.GroupSettings
-	nil,                          // 36: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 37: cervane.v1.StoredWitnessCommits.TermsEntry
-	(*AcceptedLoss)(nil),         // 38: cervane.v1.AcceptedLoss
+	(*GroupCommit)(nil),          // 35: cervane.v1.GroupCommit
+	(*GroupSettings)(nil),        // 36: cervane.v1.GroupSettings
+	nil,                          // 37: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 38: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 39: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	10, // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	36, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	37, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	37, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	38, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
 	13, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
 	15, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
 	20, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	35, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	36, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
 	25, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	38, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	39, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
 	24, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	35, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	36, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
 	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
 	28, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
@@ -3482,36 +3598,38 @@ var file_cervane_v1_replica_proto_depIdxs = []int32{
 	29, // 21: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
 	31, // 22: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
 	33, // 23: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	35, // 24: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	7,  // 25: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	6,  // 26: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	14, // 27: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	17, // 28: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	19, // 29: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	11, // 30: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	11, // 31: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	11, // 32: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	11, // 33: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	30, // 34: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	11, // 35: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
-	32, // 36: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 37: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	16, // 38: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	12, // 39: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	21, // 40: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	22, // 41: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	23, // 42: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	12, // 43: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	11, // 44: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	11, // 45: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	18, // 46: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
-	11, // 47: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 48: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	38, // [38:49] is the sub-list for method output_type
-	27, // [27:38] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	36, // 24: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	35, // 25: cervane.v1.LogEntry.witnessed_commits:type_name -> cervane.v1.GroupCommit
+	7,  // 26: cervane.v1.GroupCommit.commit:type_name -> cervane.v1.SavedCommit
+	7,  // 27: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 28: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	14, // 29: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	17, // 30: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	19, // 31: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	11, // 32: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	11, // 33: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	11, // 34: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	11, // 35: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	30, // 36: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	11, // 37: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
+	32, // 38: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 39: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	16, // 40: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 41: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	21, // 42: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	22, // 43: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	23, // 44: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 45: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 46: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 47: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	18, // 48: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
+	11, // 49: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 50: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -3532,7 +3650,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

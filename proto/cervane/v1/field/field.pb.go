@@ -324,6 +324,7 @@ const (
 	LogEntryRenewsArchiveLease = 11
 	LogEntryCompressedRequests = 12
 	LogEntryLeaseArchiveID     = 13
+	LogEntryWitnessedCommits   = 20
 )
 
 // The fields of RegistrySnapshot.
