@@ -120,6 +120,15 @@ func printChangeResult(s *session, result *pb.WriteResult, kind duplicateKind) e
 
 // printConfiguredAccounts prints the accounts of a participant's control, which is a duplicate on some ledgers or none.
 func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantResponse, kind duplicateKind) (err error) {
+	if len(response.Accounts) == 0 {
+		if kind == notDuplicate {
+			response.DuplicateLedgers = nil
+		}
+		return printResult(s.command, []json.RawMessage{}, func(writer io.Writer) {
+			writeDuplicateLedgers(writer, response.DuplicateLedgers, kind)
+			fmt.Fprintln(writer, "The request has applied. The accounts are shown only to a token with the permission read.")
+		})
+	}
 	for index, account := range response.Accounts {
 		if kind != notDuplicate && slices.Contains(response.DuplicateLedgers, account.Ledger) {
 			if response.Accounts[index], err = readPresentAccount(s, account); err != nil {

@@ -92,7 +92,11 @@ func requireMember(s *session, participant string) error {
 	defer cancel()
 	response, err := s.api.ListMembers(ctx, &pb.ListMembersRequest{Participant: participant})
 	if err != nil {
-		return requireParticipant(s, participant)
+		// Without the registry, the change itself cannot add a mistyped name.
+		if err = requireParticipant(s, participant); client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			return nil
+		}
+		return err
 	}
 	if len(response.Members) == 0 {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND,

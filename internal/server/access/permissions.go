@@ -24,6 +24,8 @@ const (
 var operatorMethods = map[string]auth.Permissions{
 	"Deposit": permissionFunds, "DecideWithdrawal": permissionFunds, "DecideApproval": permissionFunds,
 	"SubmitCycle": permissionPost, "SubmitCycles": permissionPost, "SubmitCycleStream": permissionPost,
+	// A change of controls adds its participant, so its caller must be able to check the name first.
+	"ListMembers": permissionRead | permissionAdmin,
 }
 
 // participantMethods is operatorMethods for the methods that every scope may call, on the data that Caller.ResolveFilter
@@ -90,11 +92,14 @@ func (c *Caller) IsOperator() bool { return c.Claims.Scope == auth.ScopeOperator
 // MayLockLegs reports whether the caller can be a participant's agent.
 func (c *Caller) MayLockLegs() bool { return c.Claims.GetPermissions()&permissionPost != 0 }
 
+// MayRead reports whether a response may show the state that a query would, beyond the effect of the caller's own write.
+func (c *Caller) MayRead() bool { return c.Claims.GetPermissions()&permissionRead != 0 }
+
 // AuthorizeMethod runs before the request of a call is read.
 func (c *Caller) AuthorizeMethod(method string) *pb.Error {
 	permissions, isAllowedScope := participantMethods[method]
 	if !isAllowedScope && IsReadOnly(method) {
-		permissions, isAllowedScope = permissionRead, c.SeesEverything()
+		permissions, isAllowedScope = cmp.Or(operatorMethods[method], permissionRead), c.SeesEverything()
 	} else if method == "AttestEvents" {
 		// An attestor must not be able to act for members, so it has an auditor's token. The ledger checks its name.
 		if c.Claims.Scope == auth.ScopeAuditor {

@@ -28,9 +28,9 @@ func CheckUnused(
 	}
 	for _, account := range result.GetAccounts() {
 		if account.Balance != 0 || account.Escrowed != 0 {
+			// The caller's token may lack the permission to read the amounts.
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				"participant=%q has balance=%d and escrowed=%d on %s, expected 0",
-				participant, account.Balance, account.Escrowed, ledgerName)
+				"participant=%q has a balance or an escrow on %s, expected none", participant, ledgerName)
 		}
 	}
 	return err

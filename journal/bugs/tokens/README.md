@@ -1,5 +1,6 @@
 # bugs/tokens
 
+- [An `admin` token without `read` got balances](admin-token-reads-balances.md)
 - [An agent without a configured token stopped after 7 days](agent-token-expiry.md)
 - [Tokens escaped the revocation of their issuer in two ways](descendants-escape-revocation.md)
 - [A node with an expired certificate was ready](expired-certificate-ready.md)

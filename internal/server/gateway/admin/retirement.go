@@ -29,6 +29,11 @@ func (s *Service) RetireLedger(ctx context.Context, request *pb.RetireLedgerRequ
 	if result.Error.GetCode() == apierror.InvalidArgument && ledger.Client.GetVersion() < machine.VersionRetirement {
 		return nil, pb.NewError(apierror.InvalidArgument, `ledger=%d cannot be retired before "cervane cluster finish-upgrade"`, request.Ledger)
 	}
+	if result.Error.GetCode() == apierror.InvalidArgument && !access.GetCaller(ctx).MayRead() {
+		// The ledger's message lists balances.
+		return nil, pb.NewError(apierror.InvalidArgument,
+			"ledger=%d is not retired; a token with the permission read gets the funds or open records that prevent it", request.Ledger)
+	}
 	if result.Error != nil {
 		return nil, result.Error
 	}

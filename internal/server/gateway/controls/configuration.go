@@ -79,6 +79,9 @@ func (s *Service) ConfigureParticipant(
 			response.DuplicateLedgers = append(response.DuplicateLedgers, result.Account.GetLedger())
 		}
 	}
+	if !client.MayRead() {
+		response.Accounts = nil
+	}
 	access.LogAction(ctx, s.logger, "participant configured", "request", request.String())
 	return response, nil
 }

@@ -2,7 +2,6 @@ package tokens_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -37,22 +36,4 @@ func TestKnownIssueGatewayWithoutLedgersReadsCyclesFromTheirShard(t *testing.T) 
 	p.ledgerFilter.blockAllQueries()
 	p.expireLastPoll()
 	knownissue.ExpectFailure(t, gateErrorText, apitest.GetError(p.operators[1].ListCycles(ctx, &pb.ListCyclesRequest{})))
-}
-
-func TestKnownIssueAdminTokenWithoutReadGetsNoBalance(t *testing.T) {
-	t.Parallel()
-	ctx, p := startGatewayPair(t)
-	p.depositFunds(ctx, t, "first")
-	request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "adam", Permissions: []string{"admin"}}
-	issued, err := p.operators[0].IssueToken(ctx, request)
-	require.NoError(t, err)
-	controls := &pb.ConfigureParticipantRequest{Participant: "alice", RequestId: "mandate", SelfLocking: new(false)}
-	response, err := p.newTokenClient(0, issued.Token).ConfigureParticipant(ctx, controls)
-	require.NoError(t, err)
-	for _, account := range response.Accounts {
-		if account.Balance != 0 {
-			err = fmt.Errorf("a token without the permission read has received balance=%d", account.Balance)
-		}
-	}
-	knownissue.ExpectFailure(t, "balance=5", err)
 }
