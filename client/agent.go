@@ -98,7 +98,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	loadedLedgers := map[uint32]bool{}
 	request := &pb.StreamParticipantEventsRequest{
-		Participant: a.config.Participant, AfterCursors: a.GetCursors(), FromTip: true,
+		Participant: a.config.Participant, AfterCursors: a.GetCursors(), FromTip: true, StartAgeMs: StartAtFirstAnswer,
 	}
 	calls.Go(func() error {
 		return a.client.FollowParticipant(callCtx, request, func(batch *pb.LedgerEventBatch) error {

@@ -18,12 +18,16 @@ import (
 // order, across failures of gateways and replicas. A batch without events
 // reports progress. It returns when ctx ends, when handle fails, or on an error
 // that is not retryable, such as CURSOR_EXPIRED. To resume later, store a batch's Cursor and ClusterId.
+//
+// With FromTip, it starts at the time of the call or shortly before, also if the ledger is down then. With a StartAgeMs
+// of StartAtFirstAnswer, it starts where the ledger is when it first answers.
 func (c *Client) FollowLedger(
 	ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error,
 ) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.LedgerEvent]{}
-	return followStream(ctx, c, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
+	open := wrapOpenAtStart(newStreamStart(request.StartAgeMs), c.StreamLedgerEvents, &request.FromTip, &request.StartAgeMs)
+	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
@@ -32,8 +36,7 @@ func (c *Client) FollowLedger(
 	})
 }
 
-// FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes. With FromTip, it starts at the
-// time of the call, also if the shard is down then.
+// FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes.
 func (c *Client) FollowCycles(
 	ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error,
 ) error {
@@ -45,12 +48,7 @@ func (c *Client) followCyclesFrom(
 ) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
-	open := func(ctx context.Context, request *pb.StreamCyclesRequest) (*connect.ServerStreamForClient[pb.StreamCyclesResponse], error) {
-		if !request.FromTip {
-			return c.StreamCycles(ctx, request)
-		}
-		return openAtStart(ctx, &start, c.StreamCycles, request, &request.StartAgeMs)
-	}
+	open := wrapOpenAtStart(start, c.StreamCycles, &request.FromTip, &request.StartAgeMs)
 	return followStream(ctx, c, open, request, func(batch *pb.StreamCyclesResponse) error {
 		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
 		if !parts.addPart(batch.Shard, batch.Cursor, &batch.Cycles) {
@@ -76,20 +74,16 @@ func (c *Client) FollowParticipant(
 }
 
 // FollowFlatEvents is like FollowParticipant for flat events, but passes on a large log entry in parts, each with a
-// cursor to resume from. With FromTip, it starts at the time of the call, also on a ledger that is down then.
+// cursor to resume from.
 func (c *Client) FollowFlatEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.FlatEventBatch) error,
 ) error {
-	start := newStreamStart(request.StartAgeMs)
 	var cursors map[uint32]uint64
 	// unfinishedPart has the events of the messages that have repeated their ledger's cursor.
 	var unfinishedPart []*pb.FlatEvent
 	open := func(ctx context.Context, request *pb.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[pb.FlatEventBatch], error) {
 		cursors, unfinishedPart = maps.Clone(request.AfterCursors), nil
-		if !hasLedgerAtTip(request) {
-			return c.StreamFlatEvents(ctx, request)
-		}
-		return openAtStart(ctx, &start, c.StreamFlatEvents, request, &request.StartAgeMs)
+		return c.StreamFlatEvents(ctx, request)
 	}
 	return followLedgers(ctx, c, open, request, func(batch *pb.FlatEventBatch) error {
 		if len(batch.Events) > 0 && batch.Cursor == cursors[batch.Ledger] {
@@ -114,6 +108,7 @@ func followLedgers[Message any, Batch interface {
 	request *pb.StreamParticipantEventsRequest, handle func(Batch) error,
 ) error {
 	request = proto.CloneOf(request)
+	start := newStreamStart(request.StartAgeMs)
 	if request.AfterCursors == nil {
 		request.AfterCursors = map[uint32]uint64{}
 	}
@@ -135,7 +130,10 @@ func followLedgers[Message any, Batch interface {
 			}
 		}
 		silences.beginStream(request, ledgerCount)
-		return openStream(ctx, request)
+		if !hasLedgerAtTip(request) {
+			return openStream(ctx, request)
+		}
+		return openAtStart(ctx, &start, openStream, request, &request.StartAgeMs)
 	}
 	return followStream(ctx, c, open, request, func(message *Message) error {
 		batch := Batch(message)

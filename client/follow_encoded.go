@@ -21,7 +21,8 @@ func (c *Client) FollowEncodedLedger(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamLedgerEventsProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, field.LedgerEventBatchEvents, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, &request.StartAgeMs,
+		field.LedgerEventBatchEvents, handle)
 }
 
 // FollowEncodedCycles is like FollowEncodedLedger for FollowCycles.
@@ -31,10 +32,11 @@ func (c *Client) FollowEncodedCycles(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamCyclesProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, field.StreamCyclesResponseCycles, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, &request.StartAgeMs,
+		field.StreamCyclesResponseCycles, handle)
 }
 
-// followEncoded advances afterCursor, clusterID and fromTip, which point into request.
+// followEncoded advances afterCursor, clusterID, fromTip and startAgeMS, which point into request.
 func followEncoded[Request, Batch any, BatchPointer interface {
 	*Batch
 	pb.GeneratedMessage
@@ -42,14 +44,14 @@ func followEncoded[Request, Batch any, BatchPointer interface {
 	GetClusterId() string
 }](
 	ctx context.Context, c *Client, procedure string, request *Request, afterCursor *uint64, clusterID *string, fromTip *bool,
-	itemField protowire.Number, handle func(BatchPointer, [][]byte) error,
+	startAgeMS *int64, itemField protowire.Number, handle func(BatchPointer, [][]byte) error,
 ) error {
 	method := connect.NewClient[Request, encodedMessage](c.httpClient, c.baseURL+procedure, c.options)
 	open := func(ctx context.Context, request *Request) (*connect.ServerStreamForClient[encodedMessage], error) {
 		return method.CallServerStream(ctx, connect.NewRequest(request))
 	}
 	parts := partJoiner[[]byte]{}
-	return followStream(ctx, c, open, request, func(message *encodedMessage) error {
+	return followStream(ctx, c, wrapOpenAtStart(newStreamStart(*startAgeMS), open, fromTip, startAgeMS), request, func(message *encodedMessage) error {
 		batch := BatchPointer(new(Batch))
 		items, err := message.splitItems(itemField, batch)
 		if err != nil {

@@ -15,6 +15,10 @@ const (
 	startMarginFactor = 4
 )
 
+// StartAtFirstAnswer, as a request's StartAgeMs, makes a follower from the tip skip whatever precedes a group's first
+// batch. That saves the search for the start, and suits a caller that reads the present state after that batch.
+const StartAtFirstAnswer = -1
+
 // needsHeadersKey marks the context of a request whose response headers must arrive before its first message.
 type needsHeadersKey struct{}
 
@@ -28,7 +32,7 @@ type streamStart struct {
 }
 
 func newStreamStart(ageMS int64) streamStart {
-	return streamStart{calledAt: time.Now(), ageMS: max(ageMS, 0), margin: firstStartMargin}
+	return streamStart{calledAt: time.Now(), ageMS: ageMS, margin: firstStartMargin}
 }
 
 // openAtStart sets ageMS, which is the start_age_ms of request, and opens a stream. If the response headers arrive
@@ -37,6 +41,9 @@ func openAtStart[Request, Message any](
 	ctx context.Context, start *streamStart,
 	open func(context.Context, *Request) (*connect.ServerStreamForClient[Message], error), request *Request, ageMS *int64,
 ) (*connect.ServerStreamForClient[Message], error) {
+	if start.ageMS < 0 {
+		return open(ctx, request)
+	}
 	for ; ; start.margin *= startMarginFactor {
 		latestArrival := time.Now().Add(start.margin)
 		*ageMS = start.ageMS + latestArrival.Sub(start.calledAt).Milliseconds() + 1
@@ -49,6 +56,18 @@ func openAtStart[Request, Message any](
 		}
 		cancel() // Close would otherwise drain the stream.
 		_ = stream.Close()
+	}
+}
+
+// wrapOpenAtStart returns open with openAtStart for as long as fromTip is set. That and ageMS point into the request.
+func wrapOpenAtStart[Request, Message any](
+	start streamStart, open func(context.Context, *Request) (*connect.ServerStreamForClient[Message], error), fromTip *bool, ageMS *int64,
+) func(context.Context, *Request) (*connect.ServerStreamForClient[Message], error) {
+	return func(ctx context.Context, request *Request) (*connect.ServerStreamForClient[Message], error) {
+		if !*fromTip {
+			return open(ctx, request)
+		}
+		return openAtStart(ctx, &start, open, request, ageMS)
 	}
 }
 

@@ -126,7 +126,7 @@ func (w *worker) connectMembers(ctx context.Context, start *startCommand) (err e
 
 func (w *worker) followEvents(ctx context.Context, follower *member, markConnected func()) {
 	defer markConnected()
-	request := &pb.StreamParticipantEventsRequest{FromTip: true}
+	request := &pb.StreamParticipantEventsRequest{FromTip: true, StartAgeMs: client.StartAtFirstAnswer}
 	err := follower.api.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
 		markConnected()
 		follower.records[batch.Ledger-1].addBatch(batch)

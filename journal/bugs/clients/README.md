@@ -1,6 +1,7 @@
 # bugs/clients
 
 - [Commands and pipelines misreported or never ended](commands.md)
+- [With `FromTip`, three followers of the Go SDK skipped events](followers-skip-to-first-batch.md)
 - [Flat events lacked a cancellation or a reference](incomplete-flat-events.md)
 - [A slow consumer never got past a large log entry](large-entry.md)
 - [The relay misjudged pipes, Kafka and URLs](relay-destinations.md)

@@ -3839,7 +3839,7 @@ type StreamParticipantEventsRequest struct {
 	ClusterId string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If not 0, from_tip means the state this long before the request, also for a ledger that answers only later. Pass the
 	// time since the first request plus a margin for this one's delay, so that an outage skips nothing. If the response
-	// headers of StreamFlatEvents or StreamCycles take longer than the margin, repeat the request with a larger one.
+	// headers take longer than the margin, repeat the request with a larger one.
 	StartAgeMs    int64 `protobuf:"varint,7,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3932,7 +3932,9 @@ type StreamLedgerEventsRequest struct {
 	// Start at the present state instead of after_cursor.
 	FromTip bool `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
 	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// As in StreamParticipantEventsRequest.
+	StartAgeMs    int64 `protobuf:"varint,5,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3993,6 +3995,13 @@ func (x *StreamLedgerEventsRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *StreamLedgerEventsRequest) GetStartAgeMs() int64 {
+	if x != nil {
+		return x.StartAgeMs
+	}
+	return 0
 }
 
 type StreamCyclesRequest struct {
@@ -6883,13 +6892,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"startAgeMs\x1a?\n" +
 	"\x11AfterCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb2\x01\n" +
 	"\x19StreamLedgerEventsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +
 	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xaa\x01\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12 \n" +
+	"\fstart_age_ms\x18\x05 \x01(\x03R\n" +
+	"startAgeMs\"\xaa\x01\n" +
 	"\x13StreamCyclesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +

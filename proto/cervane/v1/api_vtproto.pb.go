@@ -3639,6 +3639,11 @@ func (m *StreamLedgerEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartAgeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -7569,6 +7574,9 @@ func (m *StreamLedgerEventsRequest) SizeVT() (n int) {
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17856,6 +17864,25 @@ func (m *StreamLedgerEventsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAgeMs", wireType)
+			}
+			m.StartAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,7 @@ type followRecords func(ctx context.Context, afterCursor uint64, fromTip bool, h
 
 func (f *Follower) followLedgerRecords(ledger uint32) followRecords {
 	return func(ctx context.Context, afterCursor uint64, fromTip bool, handle func(record) error) error {
-		request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: afterCursor, FromTip: fromTip}
+		request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: afterCursor, FromTip: fromTip, StartAgeMs: client.StartAtFirstAnswer}
 		return f.api.FollowLedger(ctx, request, func(batch *pb.LedgerEventBatch) error {
 			return handle(record{batch.Cursor, batch.TimeMs, len(batch.Events) == 0})
 		})
@@ -53,7 +53,7 @@ func (f *Follower) followLedgerRecords(ledger uint32) followRecords {
 
 func (f *Follower) followShardRecords(shard uint32) followRecords {
 	return func(ctx context.Context, afterCursor uint64, fromTip bool, handle func(record) error) error {
-		request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: afterCursor, FromTip: fromTip}
+		request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: afterCursor, FromTip: fromTip, StartAgeMs: client.StartAtFirstAnswer}
 		return f.api.FollowCycles(ctx, request, func(batch *pb.StreamCyclesResponse) error {
 			return handle(record{batch.Cursor, batch.TimeMs, len(batch.Cycles) == 0})
 		})

@@ -27,6 +27,10 @@ func (s *Service) StreamLedgerEvents(
 	if err := s.checkHistory(request.ClusterId, config.RoleLedger, request.Ledger, request.AfterCursor); err != nil && !request.FromTip {
 		return err
 	}
+	start := s.getStartTime(request.StartAgeMs)
+	if err := start.replaceTip(ctx, &ledger.Group, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches := make(chan renderedBatch, 1)

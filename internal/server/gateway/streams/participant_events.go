@@ -25,6 +25,12 @@ func (s *Service) StreamParticipantEvents(
 	if err != nil {
 		return err
 	}
+	if err := events.start.acknowledgeRequest(func(message any) error {
+		defer httpio.GetFlusher(ctx).FlushNow()
+		return stream.Conn().Send(message)
+	}); err != nil {
+		return err
+	}
 	events.reportsPresence = access.GetCaller(ctx).MayLockLegs()
 	return events.followLedgers(ctx)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,6 +38,24 @@ func (s startTime) acknowledgeRequest(send func(any) error) error {
 		return nil
 	}
 	return send(nil)
+}
+
+// replaceTip acknowledges a request from the tip of group with send, and makes it one after the start's cursor.
+func (s startTime) replaceTip(ctx context.Context, group *groupclient.Group, send func(any) error, fromTip *bool, afterCursor *uint64) error {
+	if !*fromTip || s.time.IsZero() {
+		return nil
+	}
+	if err := s.acknowledgeRequest(send); err != nil {
+		return err
+	}
+	tip, err := readNextRecord(ctx, group, replica.CursorTip)
+	if err == nil {
+		*afterCursor, err = s.findCursor(ctx, group, tip.cursor)
+	}
+	if *fromTip = false; err != nil {
+		return err
+	}
+	return nil
 }
 
 // findCursor returns the cursor after which group has its records from the start on, given its present tipCursor.

@@ -31,17 +31,9 @@ func (s *Service) StreamCycles(
 		return err
 	}
 	shard, renderer := s.groups.Shards[request.Shard-1], &cycleRenderer{}
-	if start := s.getStartTime(request.StartAgeMs); request.FromTip && !start.time.IsZero() {
-		if err := start.acknowledgeRequest(stream.Conn().Send); err != nil {
-			return err
-		}
-		tip, err := readNextRecord(ctx, &shard.Group, replica.CursorTip)
-		if err == nil {
-			request.AfterCursor, err = start.findCursor(ctx, &shard.Group, tip.cursor)
-		}
-		if request.FromTip = false; err != nil {
-			return err
-		}
+	start := s.getStartTime(request.StartAgeMs)
+	if err := start.replaceTip(ctx, &shard.Group, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
+		return err
 	}
 	return forwardRecords(ctx, &shard.Group, request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
