@@ -144,9 +144,21 @@ func (a *cashLegActions) postTrade() {
 func (a *cashLegActions) settleSlices(key *pb.TradeKey) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: &pb.TradesQuery{Key: key}}}
 	for _, trade := range a.world.ledgers[key.Ledger-1].reference.queryLedger(query).Trades {
+		a.confirmSwap(trade)
 		if remainingCount := trade.SliceCount - trade.SettledSliceCount; remainingCount > 0 {
 			a.submitLater(swap.BuildTradeSwap("", trade, trade.SliceCount-a.world.random.Uint32N(remainingCount)))
 		}
+	}
+}
+
+// confirmSwap acts as a gateway for the unconfirmed swap of trade, if it has one.
+func (a *cashLegActions) confirmSwap(trade *pb.Trade) {
+	if trade.UnconfirmedSwap == nil {
+		return
+	}
+	query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{trade.UnconfirmedSwap.SubmissionId}}}
+	if swap.HasClaimedLeg(a.world.ledgers[trade.Second.Ledger-1].reference.queryLedger(&pb.LedgerQuery{Kind: query}).Submissions[0]) {
+		a.writeValidCommand(trade.First.Ledger, swap.BuildConfirmation(trade), func() {})
 	}
 }
 

@@ -41,7 +41,6 @@ func (l *Load) reconcileBalances(ctx context.Context) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	// A trade's second leg may be claimed after its first.
 	return repeatCheck(ctx, l.compareBalances)
 }
 

@@ -59,15 +59,21 @@ func (e *legEvent) hashAmounts(digest fingerprint) fingerprint {
 		addNumber(uint64(purpose.FromSlice)).addNumber(uint64(purpose.ToSlice))
 }
 
+// HasUnclaimedPendingSlices reports whether state has pending slices that need a leg on the ledger that keeps it.
+func HasUnclaimedPendingSlices(state *pb.Trade) bool {
+	return state.PendingSliceCount > 0 && state.SettledSliceCount+state.PendingSliceCount > state.UnconfirmedSwap.GetToSlice()
+}
+
 func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	first, second := event.GetFirst(), event.GetSecond()
 	key := getTradeKey(hashText(first.GetPayer()), hashText(second.GetPayer()), event.Id)
 	previous, isOpen := l.trades.getValue(key)
+	claimedCount := max(event.SettledSliceCount, event.UnconfirmedSwap.GetToSlice())
 	next := trade{
 		firstPayer: hashText(first.GetPayer()), firstAmount: first.GetAmount(), secondAmount: second.GetAmount(), dueAtMS: event.DueAtMs,
-		secondLedger: second.GetLedger(), sliceCount: event.SliceCount, settledCount: event.SettledSliceCount,
+		secondLedger: second.GetLedger(), sliceCount: event.SliceCount, settledCount: claimedCount,
 		isMatched:    first.GetIsPosted() && second.GetIsPosted(),
-		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: event.PendingSliceCount > 0,
+		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: HasUnclaimedPendingSlices(event),
 	}
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
 	switch {
@@ -87,12 +93,12 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 		defect = "is opened again after it has closed"
 	case isOpen && next != previous:
 		defect = "has other terms or slices than its earlier events and legs"
-	case first.GetPaid() != next.computeSliceSum(next.firstAmount, 0, next.settledCount) ||
-		second.GetPaid() != next.computeSliceSum(next.secondAmount, 0, next.settledCount):
+	case first.GetPaid() != next.computeSliceSum(next.firstAmount, 0, event.SettledSliceCount) ||
+		second.GetPaid() != next.computeSliceSum(next.secondAmount, 0, event.SettledSliceCount):
 		defect = "has paid amounts that differ from its settled slices"
-	case event.State == pb.TradeSettled && next.settledCount != next.sliceCount:
+	case event.State == pb.TradeSettled && event.SettledSliceCount != next.sliceCount:
 		defect = "is SETTLED with unpaid slices"
-	case event.State == pb.TradeCancelled && (next.isInFlight || next.isMatched && !next.isCancelling):
+	case event.State == pb.TradeCancelled && (event.PendingSliceCount > 0 || next.isMatched && !next.isCancelling):
 		defect = "is CANCELLED during a swap, or without the request of both parties"
 	}
 	if defect != "" {

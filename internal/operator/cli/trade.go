@@ -37,6 +37,9 @@ func formatTradeNote(trade *pb.Trade) string {
 			notes = append(notes, side.Payer+" has yet to post")
 		}
 	}
+	if trade.UnconfirmedSwap != nil {
+		notes = append(notes, fmt.Sprintf("awaits the payment on ledger %d", trade.Second.Ledger))
+	}
 	return cmp.Or(strings.Join(notes, "; "), "-")
 }
 

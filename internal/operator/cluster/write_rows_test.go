@@ -281,7 +281,7 @@ var exemptKinds = map[string][]string{
 	"it needs two ledgers; the tests of gateway/moves, gateway/trades and the ledger repeat it": {
 		"MoveFunds", "PostTrade", "CancelTrade", "Write.post_trade", "Write.cancel_trade",
 		"LedgerCommand.post_trade", "LedgerCommand.cancel_trade", "LedgerCommand.lease_job", "LedgerCommand.note_retirement",
-		"LedgerCommand.hold_provider",
+		"LedgerCommand.hold_provider", "LedgerCommand.confirm_trade",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},

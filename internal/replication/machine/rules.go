@@ -293,8 +293,8 @@ const (
 	VersionProviderHolds = 8
 	// VersionLeaseRelease: a ledger reads pb.JobLease.releases.
 	VersionLeaseRelease = 8
-	// VersionTradeRevealOrder: a shard reveals a trade's secret on its second ledger, so the one that keeps it claims last.
-	VersionTradeRevealOrder = 8
+	// VersionTradeConfirmations: a trade's claimed slices stay pending until pb.ConfirmTradeCommand.
+	VersionTradeConfirmations = 8
 	// VersionTradePosters: the used ID of a closed trade says which party had not posted it.
 	VersionTradePosters = 8
 	// VersionTradeShare: a full table of trades takes a matching post, and the posts of parties with few open trades.

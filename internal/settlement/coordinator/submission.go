@@ -195,10 +195,6 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 		terms.Ledgers[index] = legs[index].Ledger
 	}
 	firstIndex, setOffLegs := swap.PlanRotation(terms.GetLedgers(), m.conditions.commitDelaysMS[:])
-	if m.entry.Version >= machine.VersionTradeRevealOrder && submission.IsTrade() {
-		// Leg 0 is claimed last. Its ledger keeps the trade, and may then report both sides as paid.
-		firstIndex = slices.Index(terms.GetLedgers(), slices.Min(terms.GetLedgers()))
-	}
 	unrotated := submission.Legs
 	copy(legs[copy(legs, unrotated[firstIndex:len(legs)]):], unrotated[:firstIndex])
 	for index := range legs {

@@ -81,8 +81,7 @@ func (d *Driver) selectRevealLegs(c *cycle) wire.LegSet {
 		return lastLeg
 	case (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0:
 		return c.allLegs
-	// The ledger of leg 0 reports a trade as SETTLED at its claim, which should therefore follow the other.
-	case d.config.IsRevealSerial || c.record.IsTrade:
+	case d.config.IsRevealSerial:
 		return lastLeg
 	case len(d.cycles) <= maxFullRevealCycleCount:
 		return c.allLegs

@@ -22,7 +22,7 @@ func TestSelectRevealLegs(t *testing.T) {
 		{name: "unguarded with the last ledger unavailable", lacksGuard: true, isLastUnavailable: true, expectedLegs: 0b1000},
 		{name: "serial", isSerial: true, cycleCount: 1, expectedLegs: 0b1000},
 		{name: "serial with the last ledger unavailable", isSerial: true, isLastUnavailable: true, expectedLegs: 0b1111},
-		{name: "trade", isTrade: true, cycleCount: 1, expectedLegs: 0b1000},
+		{name: "trade", isTrade: true, cycleCount: 1, expectedLegs: 0b1111},
 		{name: "trade with the last ledger unavailable", isTrade: true, isLastUnavailable: true, expectedLegs: 0b1111},
 		{name: "busy", cycleCount: busyCount, expectedLegs: 0b1011},
 		{name: "busy with the last ledger unavailable", cycleCount: busyCount, isLastUnavailable: true, expectedLegs: 0b1111},

@@ -129,7 +129,7 @@ func (l *Ledger) emitCashLeg(state *swaps.Swap, source *swaps.Leg, transition le
 		delete(l.cashLegs.providerHolds, l.swaps.GetSubmissionID(state))
 		l.applyMoveLeg(source, purpose, state.Amount)
 	case l.keepsTrade(state):
-		l.applyTradeLeg(source, purpose)
+		l.applyTradeLeg(state, source, purpose, transition.cause)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -205,19 +204,48 @@ func newMatchedFixture(t *testing.T) *fixture {
 	return f
 }
 
-// A shard sends the secret to the ledger that keeps a trade first only while the other ledger is unavailable.
-func TestKnownIssueTradeIsSettledOnlyAfterAnUnavailableLedgerHasPaid(t *testing.T) {
+func buildTradeConfirmation(submissionID string) *pb.LedgerCommand {
+	key := &pb.TradeKey{Party: "bob", Counterparty: "alice", Id: "fx"}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfirmTrade{ConfirmTrade: &pb.ConfirmTradeCommand{Key: key, SubmissionId: submissionID}}}
+}
+
+func (f *fixture) settleTradeSwap(submissionID string) {
+	f.t.Helper()
+	f.requireAccepted(buildClaim(submissionID))
+	f.requireAccepted(buildTradeConfirmation(submissionID))
+}
+
+func TestTradeIsSettledOnlyAfterItsSecondLedgerHasPaid(t *testing.T) {
 	t.Parallel()
-	f := newFundedFixture(t)
+	f := newMatchedFixture(t)
+	f.expectReason(buildSlices("first", 0, 1, 33, 10), unrefused)
+	f.requireAccepted(buildTradeConfirmation("first"))
+	f.requireAccepted(buildClaim("first"))
+	if trade := f.requireAccepted(buildTradePost("bob")).Trade; trade.Second.Paid != 0 {
+		t.Fatalf("the second side has paid=%d without a claim on its ledger", trade.Second.Paid)
+	}
+	f.expectFunds("bob", 33, 0, 0)
+	f.requireStableSnapshot()
+	f.expectReason(buildSlices("again", 0, 1, 33, 10), pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+	f.requireAccepted(f.buildTradeCancellation("alice", "bob", false))
+	f.requireAccepted(f.buildTradeCancellation("bob", "alice", false))
+	f.requireAccepted(buildTradeConfirmation("again"))
+	f.expectTrade(pb.TradeMatched, 0)
+	for range 2 {
+		f.requireAccepted(buildTradeConfirmation("first"))
+		f.expectTrade(pb.TradeCancelled, 1)
+	}
+}
+
+func TestVersion7SettlesATradeAtItsFirstClaim(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixtureInVersion(t, machine.VersionTradeConfirmations-1)
 	f.requireAccepted(buildTradePost("alice"))
 	f.requireAccepted(buildTradePost("bob"))
 	f.expectReason(buildSlices("all", 0, 3, 100, 31), unrefused)
 	f.requireAccepted(buildClaim("all"))
-	var err error
-	if trade := f.requireAccepted(buildTradePost("bob")).Trade; trade.Second.Paid != 0 {
-		err = fmt.Errorf("the second side has paid=%d without a claim on its ledger", trade.Second.Paid)
-	}
-	knownissue.ExpectFailure(t, "without a claim", err)
+	f.expectTrade(pb.TradeSettled, 3)
+	f.expectCode(buildTradeConfirmation("all"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 }
 
 func TestTradeGrantsOnlyItsNextAgreedSlices(t *testing.T) {
@@ -243,10 +271,10 @@ func TestTradeGrantsOnlyItsNextAgreedSlices(t *testing.T) {
 	f.expectReason(buildSlices("concurrent", 0, 1, 33, 10), pb.RefusalReason_REFUSAL_REASON_CONTENTION)
 	f.requireAccepted(buildCancel(buildSlices("refunded", 0, 2, 66, 20)))
 	f.expectReason(buildSlices("first", 0, 1, 33, 10), unrefused)
-	f.requireAccepted(buildClaim("first"))
+	f.settleTradeSwap("first")
 	f.expectReason(buildSlices("repeated slice", 0, 1, 33, 10), staleTrade)
 	f.expectReason(buildSlices("rest", 1, 3, 67, 21), unrefused)
-	f.requireAccepted(buildClaim("rest"))
+	f.settleTradeSwap("rest")
 	f.requireStableSnapshot()
 	f.expectTrade(pb.TradeSettled, 3)
 	f.expectFunds("bob", 100, 0, 0)
@@ -266,7 +294,7 @@ func TestMatchedTradeNeedsBothCancellations(t *testing.T) {
 	f.requireAccepted(f.buildTradeCancellation("bob", "alice", false))
 	f.expectCode(f.buildTradeCancellation("alice", "bob", true), pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
 	f.expectTrade(pb.TradeMatched, 0)
-	f.requireAccepted(buildClaim("in flight"))
+	f.settleTradeSwap("in flight")
 	f.expectTrade(pb.TradeCancelled, 1)
 	f.expectReason(buildSlices("late", 1, 2, 33, 10), staleTrade)
 	f.expectFunds("alice", 67, 0, 0)
@@ -484,7 +512,7 @@ func TestNotedRetirementEndsAndRefusesTrades(t *testing.T) {
 	f.expectReason(buildSlices("in flight", 0, 1, 33, 10), unrefused)
 	f.requireAccepted(buildNote(2))
 	f.expectTrade(pb.TradeMatched, 0)
-	f.requireAccepted(buildClaim("in flight"))
+	f.settleTradeSwap("in flight")
 	f.expectTrade(pb.TradeCancelled, 1)
 	f.requireStableSnapshot()
 	f.requireAccepted(buildTradePost("alice"))

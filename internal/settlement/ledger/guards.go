@@ -76,6 +76,7 @@ var guardTable = map[reflect.Type]guardRow{
 	reflect.TypeFor[*pb.LedgerCommand_Attest]():          unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_LeaseJob]():        unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_HoldProvider]():    unguarded,
+	reflect.TypeFor[*pb.LedgerCommand_ConfirmTrade]():    unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_NoteRetirement]():  unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_NoteMembers]():     unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_AnnounceLedger]():  unguarded,

@@ -332,7 +332,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
 	case *pb.LedgerCommand_PostTrade, *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_NoteRetirement,
-		*pb.LedgerCommand_HoldProvider:
+		*pb.LedgerCommand_HoldProvider, *pb.LedgerCommand_ConfirmTrade:
 		return l.applyCashLegCommand(command)
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.configureUnlessChanged(command)

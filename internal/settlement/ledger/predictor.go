@@ -146,7 +146,7 @@ func (p *Predictor) addCommand(command *pb.LedgerCommand, cursor uint64) {
 		// As for a transfer.
 		p.addKey(writeKey{kind: keyOfPair, debtor: kind.PostTrade.Party}, cursor)
 		p.addKey(writeKey{kind: keyOfPair, debtor: kind.PostTrade.Counterparty}, cursor)
-	case *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_HoldProvider:
+	case *pb.LedgerCommand_CancelTrade, *pb.LedgerCommand_LeaseJob, *pb.LedgerCommand_HoldProvider, *pb.LedgerCommand_ConfirmTrade:
 	case *pb.LedgerCommand_Transfer:
 		// It may open an account, and so counts toward the pending keys.
 		p.addKey(writeKey{kind: keyOfPair, debtor: kind.Transfer.Payee}, cursor)

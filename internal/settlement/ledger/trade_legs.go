@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,31 +53,64 @@ func (l *Ledger) checkTradeLeg(state *swaps.Swap, target *swaps.Leg, purpose *pb
 
 // applyTradeLeg follows the grant and the end of a leg. The trade is open and matched, unless the ledger has lost a post
 // and completes the leg.
-func (l *Ledger) applyTradeLeg(source *swaps.Leg, purpose *pb.LegPurpose) {
+func (l *Ledger) applyTradeLeg(state *swaps.Swap, source *swaps.Leg, purpose *pb.LegPurpose, cause pb.ReleaseCause) {
 	key, isClaimed := l.getLegTradeKey(source, purpose), source.GetState() == pb.LegClaimed
 	existing := l.cashLegs.trades.FindTrade(key)
-	used, _ := l.history.GetID(getTradeIDKey(key))
 	if existing == nil {
 		// A repeated post then starts after these slices.
-		if isClaimed && used.Verdict == 0 {
+		if used, _ := l.history.GetID(getTradeIDKey(key)); isClaimed && used.Verdict == 0 {
 			used.Detail = max(used.Detail, purpose.ToSlice)
 			l.history.PutID(getTradeIDKey(key), used)
 		}
 		return
 	}
 	trade := proto.CloneOf(existing)
-	trade.First.IsPosted, trade.Second.IsPosted, trade.PendingSliceCount = true, true, 0
+	trade.First.IsPosted, trade.Second.IsPosted = true, true
+	// Only a completion proves that the other ledger has paid.
+	isSettled := isClaimed && (cause == causeCompletion || l.version < machine.VersionTradeConfirmations)
+	if isSettled {
+		settleSlices(trade, purpose.ToSlice)
+	} else if isClaimed {
+		trade.UnconfirmedSwap = &pb.UnconfirmedSwap{SubmissionId: strings.Clone(l.swaps.GetSubmissionID(state)), ToSlice: purpose.ToSlice}
+	}
+	l.resetPendingSlices(trade)
 	if source.IsGranted() {
 		holdSlices(trade, purpose.ToSlice)
-	} else if isClaimed {
-		trade.SettledSliceCount = min(max(trade.SettledSliceCount, purpose.ToSlice), trade.SliceCount)
 	}
-	holdSlices(trade, uint32(used.Digest))
-	if isClaimed || trade.IsCancelling() && !source.IsGranted() {
+	if isSettled || trade.IsCancelling() && !source.IsGranted() && !isClaimed {
 		l.updateTrade(trade)
 	} else {
 		l.cashLegs.trades.StoreTrade(trade)
 	}
+}
+
+// confirmTrade is idempotent. It moves no funds, so it also applies while payments are suspended.
+func (l *Ledger) confirmTrade(command *pb.ConfirmTradeCommand) *pb.LedgerResult {
+	key := command.GetKey()
+	existing := l.cashLegs.trades.FindTrade(trades.NewKey(key.GetParty(), key.GetCounterparty(), key.GetId()))
+	if unconfirmed := existing.GetUnconfirmedSwap(); unconfirmed == nil || unconfirmed.SubmissionId != command.SubmissionId {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	trade := proto.CloneOf(existing)
+	settleSlices(trade, trade.UnconfirmedSwap.ToSlice)
+	l.resetPendingSlices(trade)
+	l.updateTrade(trade)
+	return accepted
+}
+
+// settleSlices records that both ledgers have paid the slices up to toSlice.
+func settleSlices(trade *pb.Trade, toSlice uint32) {
+	trade.SettledSliceCount = min(max(trade.SettledSliceCount, toSlice), trade.SliceCount)
+	if trade.UnconfirmedSwap.GetToSlice() <= toSlice {
+		trade.UnconfirmedSwap = nil
+	}
+}
+
+// resetPendingSlices leaves only those slices pending that one of the two ledgers is known to have paid.
+func (l *Ledger) resetPendingSlices(trade *pb.Trade) {
+	used, _ := l.history.GetID(getTradeIDKey(trades.GetKey(trade)))
+	trade.PendingSliceCount = 0
+	holdSlices(trade, max(uint32(used.Digest), trade.UnconfirmedSwap.GetToSlice()))
 }
 
 // holdSlices makes the unsettled slices up to toSlice pending, so that no new swap pays them.
@@ -117,9 +151,10 @@ func (l *Ledger) readTrades(query *pb.TradesQuery, result *pb.LedgerQueryResult)
 	}
 	view, timeMS := l.cashLegs.trades.CaptureView(), l.getReleaseTimeMS()
 	isMatch := func(trade *pb.Trade) bool {
+		needsGateway := trade.UnconfirmedSwap != nil || isTradeReady(trade, timeMS) && trade.PendingSliceCount == 0
 		return (query.Participant == "" || query.Participant == trade.First.Payer || query.Participant == trade.Second.Payer) &&
 			trade.State == cmp.Or(query.State, trade.State) && trade.Second.Ledger == cmp.Or(query.SecondLedger, trade.Second.Ledger) &&
-			(query.ReadyBeforeMs == 0 || isTradeReady(trade, timeMS) && trade.PendingSliceCount == 0 && trade.MatchedAtMs < query.ReadyBeforeMs)
+			(query.ReadyBeforeMs == 0 || needsGateway && trade.MatchedAtMs < query.ReadyBeforeMs)
 	}
 	return func(history machine.HistoryReader) error {
 		budget, pacer := pb.NewPageBudget(query.Limit), scanPacer{history: history}

@@ -49,14 +49,18 @@ func computeTradeDigest(trade *pb.Trade) uint64 {
 	})
 }
 
-// applyCashLegCommand executes a post_trade, a cancel_trade, a lease_job, a hold_provider or a note_retirement.
+// applyCashLegCommand executes a post_trade, a cancel_trade, a confirm_trade, a lease_job, a hold_provider or a note_retirement.
 func (l *Ledger) applyCashLegCommand(command *pb.LedgerCommand) *pb.LedgerResult {
-	hold := command.GetHoldProvider()
-	if l.version < machine.VersionCashLegs || hold != nil && l.version < machine.VersionProviderHolds {
+	hold, confirmation := command.GetHoldProvider(), command.GetConfirmTrade()
+	if l.version < machine.VersionCashLegs || hold != nil && l.version < machine.VersionProviderHolds ||
+		confirmation != nil && l.version < machine.VersionTradeConfirmations {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	if hold != nil {
 		return l.holdProvider(hold)
+	}
+	if confirmation != nil {
+		return l.confirmTrade(confirmation)
 	}
 	if lease := command.GetLeaseJob(); lease != nil {
 		return l.leaseJob(lease)

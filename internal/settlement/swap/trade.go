@@ -77,6 +77,31 @@ func FindFundedSlice(trade *pb.Trade, firstFunds, secondFunds int64) uint32 {
 	}))
 }
 
+// CountClaimedSlices returns the number of slices that the ledger which keeps trade has paid.
+func CountClaimedSlices(trade *pb.Trade) uint32 {
+	return max(trade.SettledSliceCount, trade.UnconfirmedSwap.GetToSlice())
+}
+
+// BuildConfirmation returns the command that settles the unconfirmed swap of trade.
+func BuildConfirmation(trade *pb.Trade) *pb.LedgerCommand {
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfirmTrade{ConfirmTrade: &pb.ConfirmTradeCommand{
+		Key:          &pb.TradeKey{Party: trade.First.Payer, Counterparty: trade.Second.Payer, Id: trade.Id},
+		SubmissionId: trade.UnconfirmedSwap.GetSubmissionId(),
+	}}}
+}
+
+// HasClaimedLeg reports whether the ledger of record has claimed its leg of a trade's swap.
+func HasClaimedLeg(record *pb.SubmissionRecord) bool {
+	for _, attempt := range record.GetSwaps() {
+		for _, leg := range attempt.Legs {
+			if leg.Status.GetState() == pb.LegClaimed {
+				return true
+			}
+		}
+	}
+	return record.GetHasExpiredClaim()
+}
+
 // BuildTradeSwap returns the submission that raises the trade's settled slices to toSlice.
 func BuildTradeSwap(submissionID string, trade *pb.Trade, toSlice uint32) *pb.CycleSubmission {
 	buildLeg := func(side, other *pb.TradeSide) *pb.Leg {

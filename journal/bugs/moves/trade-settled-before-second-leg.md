@@ -2,18 +2,22 @@
 
 **Found by** an independent test of the money rules. A later read of the second ledger lacked the funds, for 10 of 10 trades.
 
-**Cause.** The ledger that keeps a trade settles it at its own claim, and the shard revealed the secret on both ledgers at once.
+**Cause.** The ledger that keeps a trade settled it at its own claim, and the shard reveals the secret on both ledgers at once.
 
-**Fix.** The keeper's leg is leg 0 (`VersionTradeRevealOrder`), and the shard reveals a trade's secret only on the other ledger. The keeper then learns it only from a committed claim.
-The rotation alone was tried first, and changed nothing, because of the [parallel reveal](../../decisions/parallel-reveal.md).
+**Fix.** From `VersionTradeConfirmations` on, that claim leaves the slices pending, with `unconfirmed_swap`. A gateway reads the claimed leg on the second ledger, and then sends `confirm_trade`, which settles them and emits the event.
+The submitting gateway does so at the swap's outcome, and the sweep after a failure. `GetTrade` does it too, so that a caller who has seen both payments reads `SETTLED`.
+No escrow waits for the confirmation, so an outage of the second ledger delays only the trade's state.
 
-**Rejected.** By reasoning: a state between the claims needs a second command for each trade, and a gateway that survives to send it. Reading the second ledger in `GetTrade` leaves the events wrong.
+**Failed attempts.**
 
-**Cost.** The two claims commit in sequence. `bench trades --rate 200 --duration 10s --participants 2000 --set replica_count=1` on 4 shared cores, three alternating runs each:
-p50 552-564 ms before and 646-660 ms after, p99 788-800 ms before and 1,020-1,034 ms after. That misses the target of 1 s, because a pair of the slowest ledgers now needs four commit delays of about 250 ms.
-A true `SETTLED` on the keeper needs that fourth commit in any design.
+| Attempt | Result |
+|---|---|
+| Make the keeper's leg the last to be claimed | No change, because of the [parallel reveal](../../decisions/parallel-reveal.md) |
+| Also reveal only on the second ledger | Right without faults, but the claims commit in sequence: the p99 of `bench trades` rose from 0.79 to 1.03 s. The keeper's escrow was overdue while the second ledger was down |
+| Reveal on the keeper during such an outage | `SETTLED` was early again |
 
-**Still open.** The first fix waited for an unavailable second ledger, and an independent test found the first side's escrow overdue for that whole outage. The bound on escrows comes first,
-so the shard then reveals on the keeper, which reports `SETTLED` early. A full fix needs the keeper to learn of the other ledger's claim.
+**Rejected.** Reading the second ledger only in `GetTrade` leaves the events wrong. The watchers could carry the proof, but they relay neither follow-up claims nor the secrets of ended swaps.
 
-**Tests.** `TestSettledTradeHasPaidItsSecondSide`.
+**Cost.** One more command and a share of a query for each swap. Both sides are paid after three commit delays, which is what `bench trades` times. The trade's event follows after a fourth, which a true `SETTLED` on the keeper needs in any design.
+
+**Tests.** `TestTradeIsSettledOnlyAfterItsSecondLedgerHasPaid`, `TestSettledTradeHasPaidItsSecondSide`.

@@ -165,6 +165,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_LeaseJob
 	//	*LedgerCommand_NoteRetirement
 	//	*LedgerCommand_HoldProvider
+	//	*LedgerCommand_ConfirmTrade
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
@@ -376,6 +377,15 @@ func (x *LedgerCommand) GetHoldProvider() *HoldProviderCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_HoldProvider); ok {
 			return x.HoldProvider
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetConfirmTrade() *ConfirmTradeCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_ConfirmTrade); ok {
+			return x.ConfirmTrade
 		}
 	}
 	return nil
@@ -670,6 +680,10 @@ type LedgerCommand_HoldProvider struct {
 	HoldProvider *HoldProviderCommand `protobuf:"bytes,264,opt,name=hold_provider,json=holdProvider,proto3,oneof"`
 }
 
+type LedgerCommand_ConfirmTrade struct {
+	ConfirmTrade *ConfirmTradeCommand `protobuf:"bytes,265,opt,name=confirm_trade,json=confirmTrade,proto3,oneof"`
+}
+
 type LedgerCommand_DecideWithdrawal struct {
 	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,250,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
 }
@@ -799,6 +813,8 @@ func (*LedgerCommand_LeaseJob) isLedgerCommand_Kind() {}
 func (*LedgerCommand_NoteRetirement) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_HoldProvider) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_ConfirmTrade) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 
@@ -6612,6 +6628,59 @@ func (x *LegRecord) GetIsPairLeg() bool {
 	return false
 }
 
+// From a gateway: the ledger of the trade's second side has claimed its leg of the swap with submission_id.
+type ConfirmTradeCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *TradeKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,2,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTradeCommand) Reset() {
+	*x = ConfirmTradeCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTradeCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTradeCommand) ProtoMessage() {}
+
+func (x *ConfirmTradeCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTradeCommand.ProtoReflect.Descriptor instead.
+func (*ConfirmTradeCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ConfirmTradeCommand) GetKey() *TradeKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ConfirmTradeCommand) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
 // Pair sums the cash of the legs from payer to payee. Without a payee, it is a payment that payer could not make.
 type WaitingLegs_Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6624,7 +6693,7 @@ type WaitingLegs_Pair struct {
 
 func (x *WaitingLegs_Pair) Reset() {
 	*x = WaitingLegs_Pair{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6705,7 @@ func (x *WaitingLegs_Pair) String() string {
 func (*WaitingLegs_Pair) ProtoMessage() {}
 
 func (x *WaitingLegs_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[66]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6687,7 +6756,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xdb\x14\n" +
+	"writeCount\"\xa4\x15\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6706,7 +6775,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fcancel_trade\x18\x85\x02 \x01(\v2\x1e.cervane.v1.CancelTradeRequestH\x00R\vcancelTrade\x124\n" +
 	"\tlease_job\x18\x86\x02 \x01(\v2\x14.cervane.v1.JobLeaseH\x00R\bleaseJob\x12*\n" +
 	"\x0fnote_retirement\x18\x87\x02 \x01(\rH\x00R\x0enoteRetirement\x12G\n" +
-	"\rhold_provider\x18\x88\x02 \x01(\v2\x1f.cervane.v1.HoldProviderCommandH\x00R\fholdProvider\x12S\n" +
+	"\rhold_provider\x18\x88\x02 \x01(\v2\x1f.cervane.v1.HoldProviderCommandH\x00R\fholdProvider\x12G\n" +
+	"\rconfirm_trade\x18\x89\x02 \x01(\v2\x1f.cervane.v1.ConfirmTradeCommandH\x00R\fconfirmTrade\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
 	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12>\n" +
@@ -7232,7 +7302,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rwait_until_ms\x18\x03 \x01(\x03R\vwaitUntilMs\x12\"\n" +
 	"\rlock_on_grant\x18\x04 \x01(\bR\vlockOnGrant\x12%\n" +
 	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12\x1e\n" +
-	"\vis_pair_leg\x18\x06 \x01(\bR\tisPairLegB\x9d\x01\n" +
+	"\vis_pair_leg\x18\x06 \x01(\bR\tisPairLeg\"b\n" +
+	"\x13ConfirmTradeCommand\x12&\n" +
+	"\x03key\x18\x01 \x01(\v2\x14.cervane.v1.TradeKeyR\x03key\x12#\n" +
+	"\rsubmission_id\x18\x02 \x01(\tR\fsubmissionIdB\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vLedgerProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -7249,7 +7322,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),               // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),              // 1: cervane.v1.LedgerResponse
@@ -7317,54 +7390,56 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SubmissionRecord)(nil),            // 63: cervane.v1.SubmissionRecord
 	(*SwapRecord)(nil),                  // 64: cervane.v1.SwapRecord
 	(*LegRecord)(nil),                   // 65: cervane.v1.LegRecord
-	(*WaitingLegs_Pair)(nil),            // 66: cervane.v1.WaitingLegs.Pair
-	nil,                                 // 67: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*PostTradeRequest)(nil),            // 68: cervane.v1.PostTradeRequest
-	(*CancelTradeRequest)(nil),          // 69: cervane.v1.CancelTradeRequest
-	(*JobLease)(nil),                    // 70: cervane.v1.JobLease
-	(*HoldProviderCommand)(nil),         // 71: cervane.v1.HoldProviderCommand
-	(*DecideWithdrawalRequest)(nil),     // 72: cervane.v1.DecideWithdrawalRequest
-	(*DecideApprovalRequest)(nil),       // 73: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 74: cervane.v1.SetApprovalThresholdRequest
-	(*BindVaultRequest)(nil),            // 75: cervane.v1.BindVaultRequest
-	(*AttestCommand)(nil),               // 76: cervane.v1.AttestCommand
-	(*UpdateSettingsCommand)(nil),       // 77: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 78: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 79: cervane.v1.DayCommand
-	(*Error)(nil),                       // 80: cervane.v1.Error
-	(*Actor)(nil),                       // 81: cervane.v1.Actor
-	(*Obligation)(nil),                  // 82: cervane.v1.Obligation
-	(*Account)(nil),                     // 83: cervane.v1.Account
-	(*LegStatus)(nil),                   // 84: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 85: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 86: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 87: cervane.v1.DayResult
-	(*Trade)(nil),                       // 88: cervane.v1.Trade
-	(*Withdrawal)(nil),                  // 89: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 90: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 91: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 92: cervane.v1.CycleSubmission
-	(*LedgerDay)(nil),                   // 93: cervane.v1.LedgerDay
-	(*SwapTerms)(nil),                   // 94: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 95: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 96: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 97: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 98: cervane.v1.DayQuery
-	(*ClosePreviewQuery)(nil),           // 99: cervane.v1.ClosePreviewQuery
-	(*TradesQuery)(nil),                 // 100: cervane.v1.TradesQuery
-	(*LiquidityQuery)(nil),              // 101: cervane.v1.LiquidityQuery
-	(ObligationEligibility)(0),          // 102: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 103: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 104: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 105: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 106: cervane.v1.Position
-	(*Backing)(nil),                     // 107: cervane.v1.Backing
-	(*Payout)(nil),                      // 108: cervane.v1.Payout
-	(*DerivedRefusal)(nil),              // 109: cervane.v1.DerivedRefusal
-	(*ClosePreview)(nil),                // 110: cervane.v1.ClosePreview
-	(*PreviewRemainder)(nil),            // 111: cervane.v1.PreviewRemainder
-	(*LiquidityResult)(nil),             // 112: cervane.v1.LiquidityResult
-	(CycleStatus)(0),                    // 113: cervane.v1.CycleStatus
+	(*ConfirmTradeCommand)(nil),         // 66: cervane.v1.ConfirmTradeCommand
+	(*WaitingLegs_Pair)(nil),            // 67: cervane.v1.WaitingLegs.Pair
+	nil,                                 // 68: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*PostTradeRequest)(nil),            // 69: cervane.v1.PostTradeRequest
+	(*CancelTradeRequest)(nil),          // 70: cervane.v1.CancelTradeRequest
+	(*JobLease)(nil),                    // 71: cervane.v1.JobLease
+	(*HoldProviderCommand)(nil),         // 72: cervane.v1.HoldProviderCommand
+	(*DecideWithdrawalRequest)(nil),     // 73: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 74: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 75: cervane.v1.SetApprovalThresholdRequest
+	(*BindVaultRequest)(nil),            // 76: cervane.v1.BindVaultRequest
+	(*AttestCommand)(nil),               // 77: cervane.v1.AttestCommand
+	(*UpdateSettingsCommand)(nil),       // 78: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 79: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 80: cervane.v1.DayCommand
+	(*Error)(nil),                       // 81: cervane.v1.Error
+	(*Actor)(nil),                       // 82: cervane.v1.Actor
+	(*Obligation)(nil),                  // 83: cervane.v1.Obligation
+	(*Account)(nil),                     // 84: cervane.v1.Account
+	(*LegStatus)(nil),                   // 85: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 86: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 87: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 88: cervane.v1.DayResult
+	(*Trade)(nil),                       // 89: cervane.v1.Trade
+	(*Withdrawal)(nil),                  // 90: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 91: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 92: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 93: cervane.v1.CycleSubmission
+	(*LedgerDay)(nil),                   // 94: cervane.v1.LedgerDay
+	(*SwapTerms)(nil),                   // 95: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 96: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 97: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 98: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 99: cervane.v1.DayQuery
+	(*ClosePreviewQuery)(nil),           // 100: cervane.v1.ClosePreviewQuery
+	(*TradesQuery)(nil),                 // 101: cervane.v1.TradesQuery
+	(*LiquidityQuery)(nil),              // 102: cervane.v1.LiquidityQuery
+	(ObligationEligibility)(0),          // 103: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 104: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 105: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 106: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 107: cervane.v1.Position
+	(*Backing)(nil),                     // 108: cervane.v1.Backing
+	(*Payout)(nil),                      // 109: cervane.v1.Payout
+	(*DerivedRefusal)(nil),              // 110: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 111: cervane.v1.ClosePreview
+	(*PreviewRemainder)(nil),            // 112: cervane.v1.PreviewRemainder
+	(*LiquidityResult)(nil),             // 113: cervane.v1.LiquidityResult
+	(CycleStatus)(0),                    // 114: cervane.v1.CycleStatus
+	(*TradeKey)(nil),                    // 115: cervane.v1.TradeKey
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -7380,143 +7455,145 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	68,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
-	69,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
-	70,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
-	71,  // 16: cervane.v1.LedgerCommand.hold_provider:type_name -> cervane.v1.HoldProviderCommand
-	72,  // 17: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
-	73,  // 18: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
-	74,  // 19: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	75,  // 20: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
-	76,  // 21: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
-	77,  // 22: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	78,  // 23: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
-	12,  // 24: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 25: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	79,  // 26: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	27,  // 27: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	26,  // 28: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	21,  // 29: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	30,  // 30: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	31,  // 31: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	32,  // 32: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	33,  // 33: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	29,  // 34: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	25,  // 35: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 36: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	80,  // 37: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 38: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	81,  // 39: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 40: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	80,  // 41: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	82,  // 42: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	83,  // 43: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	84,  // 44: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	85,  // 45: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	86,  // 46: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	87,  // 47: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	88,  // 48: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
-	89,  // 49: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	90,  // 50: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	80,  // 51: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	83,  // 52: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	91,  // 53: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	85,  // 54: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	92,  // 55: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 56: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	20,  // 57: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	19,  // 58: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
-	93,  // 59: cervane.v1.CompletionCommand.cut_off_day:type_name -> cervane.v1.LedgerDay
-	66,  // 60: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
-	94,  // 61: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	95,  // 62: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	24,  // 63: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	23,  // 64: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	22,  // 65: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	34,  // 66: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	85,  // 67: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	42,  // 68: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	48,  // 69: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	49,  // 70: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	52,  // 71: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	53,  // 72: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	55,  // 73: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	45,  // 74: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	56,  // 75: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	57,  // 76: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	58,  // 77: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	59,  // 78: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	60,  // 79: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	43,  // 80: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	44,  // 81: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	96,  // 82: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	96,  // 83: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	96,  // 84: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
-	97,  // 85: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	51,  // 86: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	98,  // 87: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	41,  // 88: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 89: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 90: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	36,  // 91: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	40,  // 92: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	54,  // 93: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	46,  // 94: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	99,  // 95: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	100, // 96: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	101, // 97: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	37,  // 98: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	39,  // 99: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	34,  // 100: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 101: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 102: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	86,  // 103: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	102, // 104: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	50,  // 105: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	80,  // 106: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	62,  // 107: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	83,  // 108: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	82,  // 109: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	63,  // 110: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	32,  // 111: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	103, // 112: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	104, // 113: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	47,  // 114: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	105, // 115: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	106, // 116: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	106, // 117: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 118: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	89,  // 119: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	90,  // 120: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	107, // 121: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
-	108, // 122: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
-	91,  // 123: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 124: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	87,  // 125: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	109, // 126: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	27,  // 127: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	26,  // 128: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	38,  // 129: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	23,  // 130: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	94,  // 131: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	110, // 132: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	111, // 133: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
-	88,  // 134: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	112, // 135: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	67,  // 136: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 137: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	64,  // 138: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	85,  // 139: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	113, // 140: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	94,  // 141: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	65,  // 142: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	95,  // 143: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	84,  // 144: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	145, // [145:145] is the sub-list for method output_type
-	145, // [145:145] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	69,  // 13: cervane.v1.LedgerCommand.post_trade:type_name -> cervane.v1.PostTradeRequest
+	70,  // 14: cervane.v1.LedgerCommand.cancel_trade:type_name -> cervane.v1.CancelTradeRequest
+	71,  // 15: cervane.v1.LedgerCommand.lease_job:type_name -> cervane.v1.JobLease
+	72,  // 16: cervane.v1.LedgerCommand.hold_provider:type_name -> cervane.v1.HoldProviderCommand
+	66,  // 17: cervane.v1.LedgerCommand.confirm_trade:type_name -> cervane.v1.ConfirmTradeCommand
+	73,  // 18: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	74,  // 19: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	75,  // 20: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	76,  // 21: cervane.v1.LedgerCommand.bind_vault:type_name -> cervane.v1.BindVaultRequest
+	77,  // 22: cervane.v1.LedgerCommand.attest:type_name -> cervane.v1.AttestCommand
+	78,  // 23: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	79,  // 24: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	12,  // 25: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 26: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	80,  // 27: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	27,  // 28: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	26,  // 29: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	21,  // 30: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	30,  // 31: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	31,  // 32: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	32,  // 33: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	33,  // 34: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	29,  // 35: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	25,  // 36: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 37: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	81,  // 38: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 39: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	82,  // 40: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 41: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	81,  // 42: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	83,  // 43: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	84,  // 44: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	85,  // 45: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	86,  // 46: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	87,  // 47: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	88,  // 48: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	89,  // 49: cervane.v1.LedgerResult.trade:type_name -> cervane.v1.Trade
+	90,  // 50: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	91,  // 51: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	81,  // 52: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	84,  // 53: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	92,  // 54: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	86,  // 55: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	93,  // 56: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 57: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	20,  // 58: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	19,  // 59: cervane.v1.CompletionCommand.list_waiting_legs:type_name -> cervane.v1.WaitingLegs
+	94,  // 60: cervane.v1.CompletionCommand.cut_off_day:type_name -> cervane.v1.LedgerDay
+	67,  // 61: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
+	95,  // 62: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	96,  // 63: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	24,  // 64: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	23,  // 65: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	22,  // 66: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	34,  // 67: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	86,  // 68: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	42,  // 69: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	48,  // 70: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	49,  // 71: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	52,  // 72: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	53,  // 73: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	55,  // 74: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	45,  // 75: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	56,  // 76: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	57,  // 77: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	58,  // 78: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	59,  // 79: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	60,  // 80: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	43,  // 81: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	44,  // 82: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	97,  // 83: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	97,  // 84: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	97,  // 85: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	98,  // 86: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	51,  // 87: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	99,  // 88: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	41,  // 89: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 90: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 91: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	36,  // 92: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	40,  // 93: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	54,  // 94: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	46,  // 95: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	100, // 96: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	101, // 97: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	102, // 98: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	37,  // 99: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	39,  // 100: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	34,  // 101: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 102: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 103: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	87,  // 104: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	103, // 105: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	50,  // 106: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	81,  // 107: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	62,  // 108: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	84,  // 109: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	83,  // 110: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	63,  // 111: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	32,  // 112: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	104, // 113: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	105, // 114: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	47,  // 115: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	106, // 116: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	107, // 117: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	107, // 118: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 119: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	90,  // 120: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	91,  // 121: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	108, // 122: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	109, // 123: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	92,  // 124: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 125: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	88,  // 126: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	110, // 127: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	27,  // 128: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	26,  // 129: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	38,  // 130: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	23,  // 131: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	95,  // 132: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	111, // 133: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	112, // 134: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	89,  // 135: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	113, // 136: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	68,  // 137: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 138: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	64,  // 139: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	86,  // 140: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	114, // 141: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	95,  // 142: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	65,  // 143: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	96,  // 144: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	85,  // 145: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	115, // 146: cervane.v1.ConfirmTradeCommand.key:type_name -> cervane.v1.TradeKey
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -7553,6 +7630,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_LeaseJob)(nil),
 		(*LedgerCommand_NoteRetirement)(nil),
 		(*LedgerCommand_HoldProvider)(nil),
+		(*LedgerCommand_ConfirmTrade)(nil),
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),
@@ -7627,7 +7705,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -184,12 +184,14 @@ type Trade struct {
 	// The slices of the swap in flight. A cancellation takes effect after that swap.
 	PendingSliceCount uint32 `protobuf:"varint,9,opt,name=pending_slice_count,json=pendingSliceCount,proto3" json:"pending_slice_count,omitempty"`
 	// Position in the ledger's order of trades, from 1.
-	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	PostedAtMs    int64  `protobuf:"varint,11,opt,name=posted_at_ms,json=postedAtMs,proto3" json:"posted_at_ms,omitempty"`
-	MatchedAtMs   int64  `protobuf:"varint,12,opt,name=matched_at_ms,json=matchedAtMs,proto3" json:"matched_at_ms,omitempty"`
-	ClosedAtMs    int64  `protobuf:"varint,13,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence    uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PostedAtMs  int64  `protobuf:"varint,11,opt,name=posted_at_ms,json=postedAtMs,proto3" json:"posted_at_ms,omitempty"`
+	MatchedAtMs int64  `protobuf:"varint,12,opt,name=matched_at_ms,json=matchedAtMs,proto3" json:"matched_at_ms,omitempty"`
+	ClosedAtMs  int64  `protobuf:"varint,13,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
+	// Set while the ledger of first has paid the pending slices, and has yet to learn that the ledger of second has.
+	UnconfirmedSwap *UnconfirmedSwap `protobuf:"bytes,14,opt,name=unconfirmed_swap,json=unconfirmedSwap,proto3" json:"unconfirmed_swap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trade) Reset() {
@@ -313,6 +315,66 @@ func (x *Trade) GetClosedAtMs() int64 {
 	return 0
 }
 
+func (x *Trade) GetUnconfirmedSwap() *UnconfirmedSwap {
+	if x != nil {
+		return x.UnconfirmedSwap
+	}
+	return nil
+}
+
+type UnconfirmedSwap struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// The trade's settled_slice_count after this swap.
+	ToSlice       uint32 `protobuf:"varint,2,opt,name=to_slice,json=toSlice,proto3" json:"to_slice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedSwap) Reset() {
+	*x = UnconfirmedSwap{}
+	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedSwap) ProtoMessage() {}
+
+func (x *UnconfirmedSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedSwap.ProtoReflect.Descriptor instead.
+func (*UnconfirmedSwap) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnconfirmedSwap) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *UnconfirmedSwap) GetToSlice() uint32 {
+	if x != nil {
+		return x.ToSlice
+	}
+	return 0
+}
+
 // PostTradeRequest is one party's instruction. The counterparty's has the same id, value_date and slice_count, and the
 // opposite ledgers and amounts.
 type PostTradeRequest struct {
@@ -338,7 +400,7 @@ type PostTradeRequest struct {
 
 func (x *PostTradeRequest) Reset() {
 	*x = PostTradeRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	mi := &file_cervane_v1_trades_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +412,7 @@ func (x *PostTradeRequest) String() string {
 func (*PostTradeRequest) ProtoMessage() {}
 
 func (x *PostTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	mi := &file_cervane_v1_trades_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +425,7 @@ func (x *PostTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTradeRequest.ProtoReflect.Descriptor instead.
 func (*PostTradeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PostTradeRequest) GetId() string {
@@ -458,7 +520,7 @@ type TradeKey struct {
 
 func (x *TradeKey) Reset() {
 	*x = TradeKey{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[3]
+	mi := &file_cervane_v1_trades_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +532,7 @@ func (x *TradeKey) String() string {
 func (*TradeKey) ProtoMessage() {}
 
 func (x *TradeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[3]
+	mi := &file_cervane_v1_trades_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +545,7 @@ func (x *TradeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeKey.ProtoReflect.Descriptor instead.
 func (*TradeKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TradeKey) GetLedger() uint32 {
@@ -527,7 +589,7 @@ type CancelTradeRequest struct {
 
 func (x *CancelTradeRequest) Reset() {
 	*x = CancelTradeRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[4]
+	mi := &file_cervane_v1_trades_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +601,7 @@ func (x *CancelTradeRequest) String() string {
 func (*CancelTradeRequest) ProtoMessage() {}
 
 func (x *CancelTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[4]
+	mi := &file_cervane_v1_trades_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +614,7 @@ func (x *CancelTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTradeRequest.ProtoReflect.Descriptor instead.
 func (*CancelTradeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CancelTradeRequest) GetKey() *TradeKey {
@@ -594,7 +656,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[5]
+	mi := &file_cervane_v1_trades_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +668,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[5]
+	mi := &file_cervane_v1_trades_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +681,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTradesRequest) GetLedger() uint32 {
@@ -675,7 +737,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[6]
+	mi := &file_cervane_v1_trades_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +749,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[6]
+	mi := &file_cervane_v1_trades_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +762,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -730,7 +792,7 @@ type TradesQuery struct {
 	Key         *TradeKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	State       TradeState             `protobuf:"varint,3,opt,name=state,proto3,enum=cervane.v1.TradeState" json:"state,omitempty"`
-	// Selects the trades that a swap could settle now, as far as this ledger knows, and that were matched before this time.
+	// Selects the trades that were matched before this time, and have an unconfirmed swap or are ready for a new one.
 	ReadyBeforeMs int64  `protobuf:"varint,4,opt,name=ready_before_ms,json=readyBeforeMs,proto3" json:"ready_before_ms,omitempty"`
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken     []byte `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -741,7 +803,7 @@ type TradesQuery struct {
 
 func (x *TradesQuery) Reset() {
 	*x = TradesQuery{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[7]
+	mi := &file_cervane_v1_trades_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +815,7 @@ func (x *TradesQuery) String() string {
 func (*TradesQuery) ProtoMessage() {}
 
 func (x *TradesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[7]
+	mi := &file_cervane_v1_trades_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +828,7 @@ func (x *TradesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradesQuery.ProtoReflect.Descriptor instead.
 func (*TradesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TradesQuery) GetKey() *TradeKey {
@@ -830,7 +892,7 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x12\n" +
 	"\x04paid\x18\x04 \x01(\x03R\x04paid\x12\x1b\n" +
 	"\tis_posted\x18\x05 \x01(\bR\bisPosted\x12)\n" +
-	"\x10cancel_requested\x18\x06 \x01(\bR\x0fcancelRequested\"\xe1\x03\n" +
+	"\x10cancel_requested\x18\x06 \x01(\bR\x0fcancelRequested\"\xa9\x04\n" +
 	"\x05Trade\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x05first\x18\x02 \x01(\v2\x15.cervane.v1.TradeSideR\x05first\x12-\n" +
@@ -849,7 +911,11 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"postedAtMs\x12\"\n" +
 	"\rmatched_at_ms\x18\f \x01(\x03R\vmatchedAtMs\x12 \n" +
 	"\fclosed_at_ms\x18\r \x01(\x03R\n" +
-	"closedAtMs\"\xf6\x02\n" +
+	"closedAtMs\x12F\n" +
+	"\x10unconfirmed_swap\x18\x0e \x01(\v2\x1b.cervane.v1.UnconfirmedSwapR\x0funconfirmedSwap\"Q\n" +
+	"\x0fUnconfirmedSwap\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
+	"\bto_slice\x18\x02 \x01(\rR\atoSlice\"\xf6\x02\n" +
 	"\x10PostTradeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\tR\x05party\x12\"\n" +
@@ -922,32 +988,34 @@ func file_cervane_v1_trades_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_trades_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_trades_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cervane_v1_trades_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_trades_proto_goTypes = []any{
 	(TradeState)(0),            // 0: cervane.v1.TradeState
 	(*TradeSide)(nil),          // 1: cervane.v1.TradeSide
 	(*Trade)(nil),              // 2: cervane.v1.Trade
-	(*PostTradeRequest)(nil),   // 3: cervane.v1.PostTradeRequest
-	(*TradeKey)(nil),           // 4: cervane.v1.TradeKey
-	(*CancelTradeRequest)(nil), // 5: cervane.v1.CancelTradeRequest
-	(*ListTradesRequest)(nil),  // 6: cervane.v1.ListTradesRequest
-	(*ListTradesResponse)(nil), // 7: cervane.v1.ListTradesResponse
-	(*TradesQuery)(nil),        // 8: cervane.v1.TradesQuery
+	(*UnconfirmedSwap)(nil),    // 3: cervane.v1.UnconfirmedSwap
+	(*PostTradeRequest)(nil),   // 4: cervane.v1.PostTradeRequest
+	(*TradeKey)(nil),           // 5: cervane.v1.TradeKey
+	(*CancelTradeRequest)(nil), // 6: cervane.v1.CancelTradeRequest
+	(*ListTradesRequest)(nil),  // 7: cervane.v1.ListTradesRequest
+	(*ListTradesResponse)(nil), // 8: cervane.v1.ListTradesResponse
+	(*TradesQuery)(nil),        // 9: cervane.v1.TradesQuery
 }
 var file_cervane_v1_trades_proto_depIdxs = []int32{
 	1, // 0: cervane.v1.Trade.first:type_name -> cervane.v1.TradeSide
 	1, // 1: cervane.v1.Trade.second:type_name -> cervane.v1.TradeSide
 	0, // 2: cervane.v1.Trade.state:type_name -> cervane.v1.TradeState
-	4, // 3: cervane.v1.CancelTradeRequest.key:type_name -> cervane.v1.TradeKey
-	0, // 4: cervane.v1.ListTradesRequest.state:type_name -> cervane.v1.TradeState
-	2, // 5: cervane.v1.ListTradesResponse.trades:type_name -> cervane.v1.Trade
-	4, // 6: cervane.v1.TradesQuery.key:type_name -> cervane.v1.TradeKey
-	0, // 7: cervane.v1.TradesQuery.state:type_name -> cervane.v1.TradeState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 3: cervane.v1.Trade.unconfirmed_swap:type_name -> cervane.v1.UnconfirmedSwap
+	5, // 4: cervane.v1.CancelTradeRequest.key:type_name -> cervane.v1.TradeKey
+	0, // 5: cervane.v1.ListTradesRequest.state:type_name -> cervane.v1.TradeState
+	2, // 6: cervane.v1.ListTradesResponse.trades:type_name -> cervane.v1.Trade
+	5, // 7: cervane.v1.TradesQuery.key:type_name -> cervane.v1.TradeKey
+	0, // 8: cervane.v1.TradesQuery.state:type_name -> cervane.v1.TradeState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_trades_proto_init() }
@@ -961,7 +1029,7 @@ func file_cervane_v1_trades_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_trades_proto_rawDesc), len(file_cervane_v1_trades_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

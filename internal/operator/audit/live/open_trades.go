@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/audit"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -29,7 +30,7 @@ func (f *Follower) readOpenTrades(ctx context.Context, status *pb.ClusterStatus)
 			if err != nil {
 				return nil, fmt.Errorf("read the trades of ledger=%d: %w", number, err)
 			}
-			if trade.PendingSliceCount > 0 {
+			if audit.HasUnclaimedPendingSlices(trade) {
 				result.pending = append(result.pending, trade)
 			}
 		}

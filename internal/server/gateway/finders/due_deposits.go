@@ -122,7 +122,7 @@ func sumDueTrades(ctx context.Context, ledger *groupclient.Ledger, participant s
 		}
 		for _, trade := range page.Trades {
 			if own, _ := trade.GetSides(participant); trade.DueAtMs <= page.TimeMs && !trade.IsCancelling() {
-				sums[own.Ledger] = moves.AddAmount(sums[own.Ledger], own.Amount-own.Paid)
+				sums[own.Ledger] = moves.AddAmount(sums[own.Ledger], own.Amount-swap.GetPaidAmount(trade, own, swap.CountClaimedSlices(trade)))
 			}
 		}
 		query.PageToken = page.NextPageToken

@@ -63,7 +63,18 @@ func (s *Service) GetTrade(ctx context.Context, key *pb.TradeKey) (*pb.Trade, er
 	if err := apierror.GetFirst(scopeError, err, swap.ValidateTradeKey(key)); err != nil {
 		return nil, err
 	}
-	result, err := ledger.ExecuteQuery(ctx, newTradesQuery(&pb.TradesQuery{Key: key}))
+	query := newTradesQuery(&pb.TradesQuery{Key: key})
+	result, err := ledger.ExecuteQuery(ctx, query)
+	if err == nil && result.Trades[0].UnconfirmedSwap != nil {
+		// The caller may already have seen both payments, or the outcome of their swap.
+		probeCtx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+		defer cancel()
+		select {
+		case <-s.settlers[ledger.Number-1].confirmSwaps(probeCtx, result.Trades):
+		case <-ctx.Done():
+		}
+		result, err = ledger.ExecuteQuery(ctx, query)
+	}
 	if err != nil {
 		return nil, err
 	}

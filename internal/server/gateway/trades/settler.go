@@ -54,10 +54,10 @@ type settler struct {
 }
 
 type tradeQueue struct {
-	// trades and inFlightCount are guarded by settler.mutex.
-	trades        []*pb.Trade
-	inFlightCount int
-	added         chan struct{}
+	// trades, unconfirmed and inFlightCount are guarded by settler.mutex.
+	trades, unconfirmed []*pb.Trade
+	inFlightCount       int
+	added               chan struct{}
 }
 
 func newSettler(service *Service, ledger *groupclient.Ledger) *settler {
@@ -107,9 +107,12 @@ func (s *settler) settleQueue(ctx context.Context, queue *tradeQueue) {
 			return
 		}
 		s.mutex.Lock()
-		trades := queue.trades
-		queue.trades = nil
+		trades, unconfirmed := queue.trades, queue.unconfirmed
+		queue.trades, queue.unconfirmed = nil, nil
 		s.mutex.Unlock()
+		for page := range slices.Chunk(unconfirmed, sweepPageSize) {
+			go s.confirmSwaps(ctx, page)
+		}
 		for page := range slices.Chunk(trades, sweepPageSize) {
 			if s.waitForCapacity(ctx, len(page)) {
 				s.submitFundedSlices(ctx, page, fundsBook{})
@@ -129,7 +132,7 @@ func (s *settler) sweepPeriodically(ctx context.Context) {
 		}
 		s.service.openTrades.WithLabelValues(label, "UNMATCHED").Set(float64(summary.Liquidity.UnmatchedTradeCount))
 		s.service.openTrades.WithLabelValues(label, "MATCHED").Set(float64(summary.Liquidity.MatchedTradeCount))
-		if summary.Liquidity.MatchedTradeCount > 0 && summary.Liquidity.AcceptsLegs {
+		if summary.Liquidity.MatchedTradeCount > 0 {
 			lease.RunJob(ctx, []*groupclient.Ledger{s.ledger}, func() (isImpeded bool) {
 				readDuration, lacksLedger := s.sweepTrades(ctx, summary.TimeMs-sweepDelayMS)
 				interval = min(max(sweepInterval, sweepIdleFactor*readDuration), maxSweepInterval)
@@ -154,6 +157,7 @@ func (s *settler) sweepTrades(ctx context.Context, matchedBeforeMS int64) (readD
 		}
 		readDuration, query.PageToken = readDuration+time.Since(startedAt), page.NextPageToken
 		s.submitFundedSlices(ctx, page.Trades, funds)
+		s.confirmSwaps(ctx, page.Trades)
 	}
 	for ledger := range funds {
 		lacksLedger = lacksLedger || s.service.reader.IsSilent(s.service.groups.Ledgers[ledger-1])
@@ -244,7 +248,7 @@ func (s *settler) submitFundedSlices(ctx context.Context, trades []*pb.Trade, fu
 		firstFunds, secondFunds := funds[first.Ledger], funds[second.Ledger]
 		toSlice := swap.FindFundedSlice(trade, firstFunds[first.Payer], secondFunds[second.Payer])
 		if toSlice == trade.SettledSliceCount || min(firstFunds[second.Payer], secondFunds[first.Payer]) < 0 ||
-			s.inFlight[trade.Sequence] {
+			s.inFlight[trade.Sequence] || trade.UnconfirmedSwap != nil {
 			continue
 		}
 		firstFunds[first.Payer] -= swap.GetSliceAmount(trade, first, toSlice)
@@ -261,6 +265,9 @@ func (s *settler) submitFundedSlices(ctx context.Context, trades []*pb.Trade, fu
 		delete(s.inFlight, trade.Sequence)
 		s.matched[trade.Second.Ledger-1].inFlightCount--
 		s.lacksShard = s.lacksShard || cycles.LacksShard(cycle, result.Error)
+		if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			s.queueConfirmation(trade, swaps[result.Index].SubmissionId)
+		}
 		s.mutex.Unlock()
 	})
 }
