@@ -183,7 +183,7 @@ func (n *Node) runTask(task core.Task) (position core.Position) {
 		if count := len(position.TermStarts); count > 0 {
 			n.termStart.Store(&position.TermStarts[count-1])
 		}
-		var progress snapshotProgress
+		progress := snapshotProgress{timeMS: position.TimeMS}
 		progress.logBytes, progress.dueBytes = n.applier.GetSnapshotProgress()
 		progress.writtenBytes, progress.stateFileBytes = n.store.GetWriteVolume()
 		if n.pacer.observeTask(startedAt, time.Now(), progress); n.pacer.isAdmitted {

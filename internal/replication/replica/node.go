@@ -105,7 +105,7 @@ func Start(config Config) (*Node, error) {
 		config:            config,
 		startedAt:         time.Now(),
 		machineStart:      readMachineClocks(),
-		pacer:             snapshotPacer{windowStart: time.Now()},
+		pacer:             snapshotPacer{memberIndex: int64(config.MemberID - 1), memberCount: int64(len(config.Members)), windowStart: time.Now()},
 		done:              make(chan struct{}),
 		leadership:        &pb.GroupLeadership{},
 		leadershipChanged: make(chan struct{}),

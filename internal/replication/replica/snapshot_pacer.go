@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // A snapshot only shortens a restart, and competes with the log for the disk. While the log grows by more than
 // fastLogBytesPerSecond, a due snapshot therefore waits until the log has maxDeferralFactor times the size at which
@@ -24,16 +27,28 @@ const (
 	writtenBytesPerStateByte = 8
 )
 
+// The members of a group apply the same entries, so their snapshots fall due together. While the log grows fast, they
+// begin them in turn, at the start of time slots on the group's clock. A slot's duration is a power of two, on which members
+// with similar states agree, and suffices to write the state at slotBytesPerMS. See journal/decisions/latency-of-long-runs.md.
+const (
+	slotBytesPerMS = 64 << 10
+	minSlotMS      = 256
+)
+
 // snapshotProgress describes a replica after an entry.
 type snapshotProgress struct {
 	// logBytes and dueBytes are the results of core.Applier.GetSnapshotProgress.
 	logBytes, dueBytes int64
 	// writtenBytes and stateFileBytes are the results of storage.Store.GetWriteVolume.
 	writtenBytes, stateFileBytes int64
+	// timeMS is the time of the last applied entry.
+	timeMS int64
 }
 
 // snapshotPacer decides when a snapshot begins. Node.stateMutex guards it.
 type snapshotPacer struct {
+	// memberIndex, from 0, selects one of each memberCount slots.
+	memberIndex, memberCount int64
 	// isAdmitted is true if a snapshot should begin.
 	isAdmitted bool
 	// applyTime has been spent since the last snapshot, at which the store had written initialWrittenBytes.
@@ -56,6 +71,8 @@ func (p *snapshotPacer) resetProgress() {
 // observeTask sets isAdmitted after a task of the applier that ran from startedAt to now.
 func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotProgress) {
 	p.applyTime += now.Sub(startedAt)
+	// The last condition bounds the log while the group's clock stands still.
+	mayBegin := p.isAdmitted || p.hasSlotStarted(progress) || progress.logBytes >= 2*maxDeferralFactor*progress.dueBytes
 	p.windowBytes, p.last = p.windowBytes+progress.logBytes-p.last.logBytes, progress
 	if elapsed := now.Sub(p.windowStart); elapsed >= logRateWindow {
 		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds()
@@ -67,6 +84,16 @@ func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotP
 		p.isAdmitted = isDue || isReplayLong
 		return
 	}
-	p.isAdmitted = progress.logBytes >= maxDeferralFactor*progress.dueBytes || isDue && p.applyTime >= maxReplayTime ||
-		isReplayLong && progress.writtenBytes-p.initialWrittenBytes >= writtenBytesPerStateByte*progress.stateFileBytes
+	p.isAdmitted = mayBegin && (progress.logBytes >= maxDeferralFactor*progress.dueBytes || isDue && p.applyTime >= maxReplayTime ||
+		isReplayLong && progress.writtenBytes-p.initialWrittenBytes >= writtenBytesPerStateByte*progress.stateFileBytes)
+}
+
+// hasSlotStarted reports whether one of the member's slots starts after p.last and no later than progress.
+func (p *snapshotPacer) hasSlotStarted(progress snapshotProgress) bool {
+	if p.memberCount <= 1 {
+		return true
+	}
+	slotBits := bits.Len64(uint64(max(progress.stateFileBytes/slotBytesPerMS, minSlotMS-1)))
+	countSlots := func(timeMS int64) int64 { return (timeMS>>slotBits + p.memberCount - p.memberIndex) / p.memberCount }
+	return countSlots(progress.timeMS) != countSlots(p.last.timeMS)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -41,5 +42,46 @@ func TestSnapshotFollowsTheLogAndTheReplayTime(t *testing.T) {
 			}
 			pacer.resetProgress()
 		}
+	}
+}
+
+func TestMembersWithAFastLogBeginTheirSnapshotsInTurn(t *testing.T) {
+	t.Parallel()
+	const memberCount, entryInterval = 3, 20 * time.Millisecond
+	for stateFileMiB, expectedSlot := range map[int64]time.Duration{1: 256 * time.Millisecond, 100: 2048 * time.Millisecond} {
+		// The log has maxDeferralFactor times dueBytes after dueAfter.
+		const entryBytes, dueAfter = 100 << 10, 8 * time.Second
+		const dueBytes = entryBytes * int64(dueAfter/entryInterval) / maxDeferralFactor
+		var delays []time.Duration
+		for memberIndex := range int64(memberCount) {
+			start := time.Unix(1_800_000_000, 0)
+			pacer := &snapshotPacer{memberIndex: memberIndex, memberCount: memberCount, windowStart: start, isLogFast: true}
+			progress, now := snapshotProgress{dueBytes: dueBytes, stateFileBytes: stateFileMiB << 20}, start
+			observeEntry := func() {
+				now = now.Add(entryInterval)
+				progress.logBytes, progress.timeMS = progress.logBytes+entryBytes, now.UnixMilli()
+				pacer.observeTask(now, now, progress)
+			}
+			for !pacer.isAdmitted {
+				observeEntry()
+			}
+			delays = append(delays, now.Sub(start)-dueAfter)
+			if observeEntry(); !pacer.isAdmitted {
+				t.Errorf("state_file_mib=%d: member_index=%d lost its admission with the next entry", stateFileMiB, memberIndex)
+			}
+		}
+		slices.Sort(delays)
+		if delays[0] < 0 || delays[2] > memberCount*expectedSlot || min(delays[1]-delays[0], delays[2]-delays[1]) < expectedSlot-entryInterval {
+			t.Errorf("state_file_mib=%d: delays=%v, expected one in each of %d slots of %v", stateFileMiB, delays, memberCount, expectedSlot)
+		}
+	}
+}
+
+func TestSnapshotBeginsWhileTheGroupsClockStandsStill(t *testing.T) {
+	t.Parallel()
+	now := time.Unix(1, 0)
+	pacer := &snapshotPacer{memberIndex: 1, memberCount: 3, windowStart: now, isLogFast: true}
+	if pacer.observeTask(now, now, snapshotProgress{logBytes: 2 * maxDeferralFactor, dueBytes: 1}); !pacer.isAdmitted {
+		t.Error("a log of twice the deferred size admits no snapshot, expected one")
 	}
 }
