@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,17 +24,50 @@ const (
 	fastLogSnapshotFactor  = 8
 	fastLogBytesPerMS      = 4 << 10
 	// minLogRateWindowMS keeps the first writes of a segment from counting as a rate.
-	minLogRateWindowMS = 4000
+	minLogRateWindowMS     = 4000
+	maxLogRateSegmentCount = 16
 )
 
-// getLoadFactor requires mutex. It returns fastLogSnapshotFactor if the last two segments have grown fast, or else 1.
+// While the log grows fast, such uploads together get 1/logBytesPerUploadByte of its rate. They then take about a quarter of
+// the time between them. See journal/decisions/latency-of-long-runs.md.
+const (
+	logBytesPerUploadByte = 2
+	minUploadBytesPerMS   = 8 << 10
+	// An upload's rate is at least the log's for each uploadSpeedupSegmentCount segments' worth of bytes that it has sent.
+	// It so grows exponentially, and a history of any size arrives within a fraction of maxRetainedSegmentCount segments.
+	uploadSpeedupSegmentCount = 32
+)
+
+// getLogBytesPerMS requires mutex. It returns the rate of the last two segments, or of those that cover minLogRateWindowMS.
+func (s *Store) getLogBytesPerMS() int64 {
+	getAgeMS := func(index int) int64 { return s.catalog.TimeMs - s.segments[index].header.Catalog.GetTimeMs() }
+	first, last := max(len(s.segments)-2, 0), s.getLastSegment()
+	for first > max(len(s.segments)-maxLogRateSegmentCount, 0) && getAgeMS(first) < minLogRateWindowMS {
+		first--
+	}
+	return (last.precedingBytes + last.size - s.segments[first].precedingBytes) / max(getAgeMS(first), minLogRateWindowMS)
+}
+
+// getLoadFactor requires mutex. It returns fastLogSnapshotFactor if the log grows fast, or else 1.
 func (s *Store) getLoadFactor() int64 {
-	first, last := s.segments[max(len(s.segments)-2, 0)], s.getLastSegment()
-	durationMS := max(s.catalog.TimeMs-first.header.Catalog.GetTimeMs(), minLogRateWindowMS)
-	if last.precedingBytes+last.size-first.precedingBytes > fastLogBytesPerMS*durationMS {
+	if s.getLogBytesPerMS() > fastLogBytesPerMS {
 		return fastLogSnapshotFactor
 	}
 	return 1
+}
+
+// GetUploadLimit returns the rate for a call of SaveSnapshot that has read receivedBytes, or 0 if it has no limit.
+// isUrgent is true if group is unprotected until the snapshot has arrived.
+func (s *Store) GetUploadLimit(group string, receivedBytes int64) (bytesPerMS int64, isUrgent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	chain, logBytesPerMS := findGroup(s.catalog, group).GetChain(), s.getLogBytesPerMS()
+	if isUrgent = chain.GetOrigin() == nil || s.isDamaged(chain); isUrgent || logBytesPerMS <= fastLogBytesPerMS {
+		return 0, isUrgent
+	}
+	sharedBytesPerMS := max(logBytesPerMS/logBytesPerUploadByte, minUploadBytesPerMS) / int64(max(s.activeUploadCount, 1))
+	speedup := float64(receivedBytes) / float64(uploadSpeedupSegmentCount*s.options.SegmentBytes)
+	return max(sharedBytesPerMS, int64(speedup*float64(logBytesPerMS))), false
 }
 
 // getSnapshotInterval requires mutex. It returns the size of the entries after origin at which a snapshot is needed.
@@ -144,10 +178,12 @@ func (s *Store) removeUnusedFiles() error {
 	s.segments = slices.Clone(s.segments[removedCount:])
 	s.mutex.Unlock()
 
+	var segmentNames []string
 	for _, unused := range removed {
-		err = errors.Join(err, s.directory.FS.Remove(s.directory.GetPath(formatSegmentName(unused.header.Sequence))))
+		segmentNames = append(segmentNames, formatSegmentName(unused.header.Sequence))
 	}
-	return errors.Join(err, s.directory.RemoveExcept(func(name string) bool {
-		return isUsed[name] || !strings.HasSuffix(name, snapshotSuffix)
-	}))
+	names, err := s.directory.FS.List(s.directory.Path)
+	snapshotNames := slices.DeleteFunc(names, func(name string) bool { return isUsed[name] || !strings.HasSuffix(name, snapshotSuffix) })
+	// A snapshot is read only through a Checkpoint that keeps it, but a segment may have other readers.
+	return errors.Join(disk.ConvertMediaError(err), s.directory.RemoveGradually(segmentNames, false), s.directory.RemoveGradually(snapshotNames, true))
 }

@@ -58,3 +58,33 @@ func TestSnapshotWaitsWhileTheLogGrowsFast(t *testing.T) {
 		t.Error("the group needs no snapshot 10 s after the load, expected one")
 	}
 }
+
+func TestOnlyAnOptionalUploadBesideAFastLogHasALimit(t *testing.T) {
+	t.Parallel()
+	const segmentBytes, entryBytes, entryInterval = 16 << 20, 1 << 20, 40 * time.Millisecond
+	const logBytesPerMS = entryBytes / int64(entryInterval/time.Millisecond)
+	now, options := time.Unix(1, 0), createOptions(vfs.NewMem())
+	options.SegmentBytes, options.Now = segmentBytes, func() time.Time { return now }
+	store, err := archivestore.Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.StartChain("busy", archivestore.Position{}))
+	require.NoError(t, store.StartChain("incomplete", archivestore.Position{Index: 9, Term: 1}))
+	checkLimit := func(group string, receivedBytes, expectedBytesPerMS int64, isExpectedUrgent bool) {
+		t.Helper()
+		bytesPerMS, isUrgent := store.GetUploadLimit(group, receivedBytes)
+		if 10*bytesPerMS < 9*expectedBytesPerMS || 10*bytesPerMS > 11*expectedBytesPerMS || isUrgent != isExpectedUrgent {
+			t.Errorf("group=%s, received_bytes=%d: bytes_per_ms=%d and is_urgent=%t, expected about %d and %t",
+				group, receivedBytes, bytesPerMS, isUrgent, expectedBytesPerMS, isExpectedUrgent)
+		}
+	}
+	checkLimit("busy", 0, 0, false)
+	for position := (archivestore.Position{Term: archivetest.Term}); now.Before(time.Unix(6, 0)); {
+		now, position.Index = now.Add(entryInterval), position.Index+1
+		entry := &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Data: make([]byte, entryBytes)}
+		require.NoError(t, errors.Join(store.Append("busy", []*raftpb.Entry{entry}, position), store.Sync()))
+	}
+	checkLimit("busy", 0, logBytesPerMS/2, false)
+	checkLimit("busy", 128*segmentBytes, 4*logBytesPerMS, false)
+	checkLimit("incomplete", 0, 0, true)
+}

@@ -185,7 +185,7 @@ func (s *Store) addRecord(record *pb.StoredArchiveRecord) error {
 	if len(s.buffer) == 0 {
 		s.buffer = disk.AppendFrame(s.buffer, s.getLastSegment().header.Id)
 	}
-	s.buffer = disk.AppendFrame(s.buffer, pb.Encode(record))
+	s.buffer = disk.AppendMessageFrame(s.buffer, record)
 	s.recordCount++
 	s.observeRecord(record)
 	return applyRecord(s.catalog, record)

@@ -204,14 +204,15 @@ func (s *Service) reportFailure(err error) error {
 // SaveSnapshot implements the log archive service.
 func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) error {
 	return s.serveCall(stream.Context(), func(group string) error {
-		// A group with an incomplete or damaged chain is unprotected until its snapshot has arrived.
-		state := s.config.Store.GetGroup(group)
-		pause, mayPause := s.congestion.NewPacer(), state.IsComplete && !state.IsDamaged
+		pause, pacer := s.congestion.NewPacer(), uploadPacer{}
 		err := s.config.Store.SaveSnapshot(group, &chunks.Reader{Receive: func() ([]byte, error) {
-			if mayPause {
-				pause()
-			}
 			chunk, err := stream.Recv()
+			bytesPerMS, isUrgent := s.config.Store.GetUploadLimit(group, pacer.receivedBytes)
+			delay := pacer.addChunk(time.Now(), len(chunk.GetData()), bytesPerMS)
+			if err == nil && !isUrgent {
+				pause()
+				err = wait.SleepFor(stream.Context(), delay)
+			}
 			return chunk.GetData(), err
 		}})
 		if err != nil {

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // ErrCorrupt reports stored or transferred bytes that fail validation or that
@@ -56,6 +58,14 @@ func sealFrame(frame []byte) {
 func AppendFrame(buffer, payload []byte) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, make([]byte, FrameOverhead)...), payload...)
+	sealFrame(buffer[start:])
+	return buffer
+}
+
+// AppendMessageFrame is AppendFrame for the encoding of message, without a copy.
+func AppendMessageFrame(buffer []byte, message pb.SizedMarshaler) []byte {
+	start := len(buffer)
+	buffer, _ = pb.AppendMessage(append(buffer, make([]byte, FrameOverhead)...), message)
 	sealFrame(buffer[start:])
 	return buffer
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -26,6 +27,39 @@ func (f *File) removeFile() {
 	if remainder != nil {
 		go shrinkAndClose(remainder)
 	}
+}
+
+// RemoveGradually removes the names at once, and frees the blocks of the large files in the background, one file at a
+// time. If mayTruncate is set, the files must have no reader, and each is freed in steps.
+func (d Directory) RemoveGradually(names []string, mayTruncate bool) (err error) {
+	var remainders []*os.File
+	var sizes []int64
+	for _, name := range names {
+		if info, err := d.FS.Stat(d.GetPath(name)); err == nil && info.Size() > shrinkStepBytes && isSystemFile(info) {
+			if remainder, err := os.OpenFile(d.GetPath(name), os.O_WRONLY, 0); err == nil {
+				remainders, sizes = append(remainders, remainder), append(sizes, info.Size())
+			}
+		}
+		err = errors.Join(err, d.FS.Remove(d.GetPath(name)))
+	}
+	if len(remainders) > 0 {
+		go func() {
+			for index, remainder := range remainders {
+				if mayTruncate {
+					shrinkAndClose(remainder)
+				} else {
+					_ = remainder.Close()
+					time.Sleep(time.Duration(sizes[index]/shrinkStepBytes) * shrinkPause)
+				}
+			}
+		}()
+	}
+	return err
+}
+
+func isSystemFile(info os.FileInfo) bool {
+	_, hasStatus := info.Sys().(*syscall.Stat_t)
+	return hasStatus
 }
 
 // shrinkAndClose leaves the contents of a file that still has a name, such as an operator's hard link.

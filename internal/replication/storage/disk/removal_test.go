@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,5 +42,32 @@ func TestOnlyAFileWithoutANameIsShrunk(t *testing.T) {
 		if info.Size() != expectedSize {
 			t.Errorf("has_name=%t: size=%d, expected %d", hasName, info.Size(), expectedSize)
 		}
+	}
+}
+
+func TestGradualRemovalKeepsTheContentsForAReader(t *testing.T) {
+	const size = 2*shrinkStepBytes + 1
+	directory := Directory{FS: vfs.Default, Path: t.TempDir()}
+	var readers []*os.File
+	for _, name := range []string{"kept", "truncated"} {
+		reader, err := os.Create(directory.GetPath(name))
+		require.NoError(t, err)
+		defer reader.Close()
+		require.NoError(t, reader.Truncate(size))
+		require.NoError(t, directory.RemoveGradually([]string{name}, name == "truncated"))
+		if readers = append(readers, reader); directory.HasEntry(name) {
+			t.Errorf("name=%s exists after RemoveGradually", name)
+		}
+	}
+	getSize := func(file *os.File) int64 {
+		info, err := file.Stat()
+		require.NoError(t, err)
+		return info.Size()
+	}
+	for deadline := time.Now().Add(time.Minute); getSize(readers[1]) > shrinkStepBytes && time.Now().Before(deadline); {
+		time.Sleep(shrinkPause)
+	}
+	if keptSize, truncatedSize := getSize(readers[0]), getSize(readers[1]); keptSize != size || truncatedSize != 1 {
+		t.Errorf("sizes are %d and %d, expected %d and 1", keptSize, truncatedSize, size)
 	}
 }
