@@ -18,7 +18,8 @@ const (
 
 // A snapshot that only shortens a replay or frees segments writes the group's whole history again. It waits for another
 // group's upload until the log has deferredSnapshotFactor times its usual size, and until fastLogSnapshotFactor times
-// that size while the archive's log grows by fastLogBytesPerMS. See journal/decisions/bytes-for-a-posting.md.
+// that size while the archive's log grows by fastLogBytesPerMS. A busy device then counts as another upload.
+// See journal/decisions/bytes-for-a-posting.md.
 const (
 	deferredSnapshotFactor = 3
 	fastLogSnapshotFactor  = 8
@@ -72,8 +73,9 @@ func (s *Store) GetUploadLimit(group string, receivedBytes int64) (bytesPerMS in
 
 // getSnapshotInterval requires mutex. It returns the size of the entries after origin at which a snapshot is needed.
 func (s *Store) getSnapshotInterval(origin *pb.StoredChainOrigin) int64 {
-	intervalBytes := s.getLoadFactor() * max(s.options.SnapshotLogBytes, origin.Size)
-	if s.activeUploadCount > 0 {
+	loadFactor := s.getLoadFactor()
+	intervalBytes := loadFactor * max(s.options.SnapshotLogBytes, origin.Size)
+	if s.activeUploadCount > 0 || loadFactor > 1 && s.options.IsDeviceBusy != nil && s.options.IsDeviceBusy() {
 		return deferredSnapshotFactor * intervalBytes
 	}
 	return intervalBytes

@@ -59,6 +59,29 @@ func TestSnapshotWaitsWhileTheLogGrowsFast(t *testing.T) {
 	}
 }
 
+func TestSnapshotWaitsLongerWhileTheDeviceIsBusy(t *testing.T) {
+	t.Parallel()
+	const intervalBytes, entryBytes = 4 << 20, 1 << 20
+	isDeviceBusy, options := true, createOptions(vfs.NewMem())
+	options.SegmentBytes, options.SnapshotLogBytes, options.IsDeviceBusy = 32<<20, intervalBytes, func() bool { return isDeviceBusy }
+	options.Now = func() time.Time { return time.Unix(1, 0) }
+	store, err := archivestore.Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.StartChain("busy", archivestore.Position{}))
+	for position := (archivestore.Position{Term: archivetest.Term}); position.Index < 10*intervalBytes/entryBytes; {
+		position.Index++
+		entry := &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Data: make([]byte, entryBytes)}
+		require.NoError(t, errors.Join(store.Append("busy", []*raftpb.Entry{entry}, position), store.Sync()))
+	}
+	if store.GetGroup("busy").NeedsSnapshot {
+		t.Error("the group needs a snapshot after 10 intervals on a busy device, expected none")
+	}
+	if isDeviceBusy = false; !store.GetGroup("busy").NeedsSnapshot {
+		t.Error("the group needs no snapshot after 10 intervals on an idle device, expected one")
+	}
+}
+
 func TestOnlyAnOptionalUploadBesideAFastLogHasALimit(t *testing.T) {
 	t.Parallel()
 	const segmentBytes, entryBytes, entryInterval = 16 << 20, 1 << 20, 40 * time.Millisecond

@@ -49,6 +49,8 @@ type Options struct {
 	ClusterID string
 	// Now returns the arrival time of a record, or the zero time if it is unknown. The stored times never decrease.
 	Now func() time.Time
+	// IsDeviceBusy, unless it is nil, defers optional snapshots further while the log grows fast.
+	IsDeviceBusy func() bool
 	// SegmentBytes is the size at which a segment is sealed. SnapshotLogBytes is the least size of a group's
 	// entries after which it needs another snapshot. 0 selects the default.
 	SegmentBytes, SnapshotLogBytes int64

@@ -14,6 +14,8 @@ const (
 	maxReplayTime         = 30 * time.Second
 	// logRateWindow is the period over which the growth of the log is measured.
 	logRateWindow = 3 * time.Second
+	// busyDeviceFactor multiplies maxDeferralFactor and writtenBytesPerStateByte while the device is busy too.
+	busyDeviceFactor = 3
 )
 
 // The log's size says little about its replay: a forward-dated post or a release takes few bytes and much time. A
@@ -49,6 +51,8 @@ type snapshotProgress struct {
 type snapshotPacer struct {
 	// memberIndex, from 0, selects one of each memberCount slots.
 	memberIndex, memberCount int64
+	// isDeviceBusy is disk.DeviceLoad.IsBusy, or nil.
+	isDeviceBusy func(now time.Time) bool
 	// isAdmitted is true if a snapshot should begin.
 	isAdmitted bool
 	// applyTime has been spent since the last snapshot, at which the store had written initialWrittenBytes.
@@ -71,8 +75,7 @@ func (p *snapshotPacer) resetProgress() {
 // observeTask sets isAdmitted after a task of the applier that ran from startedAt to now.
 func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotProgress) {
 	p.applyTime += now.Sub(startedAt)
-	// The last condition bounds the log while the group's clock stands still.
-	mayBegin := p.isAdmitted || p.hasSlotStarted(progress) || progress.logBytes >= 2*maxDeferralFactor*progress.dueBytes
+	hasSlotStarted := p.hasSlotStarted(progress)
 	p.windowBytes, p.last = p.windowBytes+progress.logBytes-p.last.logBytes, progress
 	if elapsed := now.Sub(p.windowStart); elapsed >= logRateWindow {
 		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds()
@@ -84,8 +87,16 @@ func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotP
 		p.isAdmitted = isDue || isReplayLong
 		return
 	}
-	p.isAdmitted = mayBegin && (progress.logBytes >= maxDeferralFactor*progress.dueBytes || isDue && p.applyTime >= maxReplayTime ||
-		isReplayLong && progress.writtenBytes-p.initialWrittenBytes >= writtenBytesPerStateByte*progress.stateFileBytes)
+	factor := int64(1)
+	if p.isDeviceBusy != nil && p.isDeviceBusy(now) {
+		factor = busyDeviceFactor
+	}
+	maxLogBytes := factor * maxDeferralFactor * progress.dueBytes
+	writtenBytes, cheapBytes := progress.writtenBytes-p.initialWrittenBytes, writtenBytesPerStateByte*progress.stateFileBytes
+	isRequired := progress.logBytes >= maxLogBytes || isDue && p.applyTime >= maxReplayTime ||
+		isReplayLong && (writtenBytes >= factor*cheapBytes || writtenBytes >= cheapBytes && p.applyTime >= maxReplayTime)
+	// The last condition bounds the log while the group's clock stands still.
+	p.isAdmitted = isRequired && (p.isAdmitted || hasSlotStarted || progress.logBytes >= 2*maxLogBytes)
 }
 
 // hasSlotStarted reports whether one of the member's slots starts after p.last and no later than progress.

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/logarchive"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -82,9 +83,11 @@ func removeMovedGroups(store *archivestore.Store, settings config.Settings, ownI
 
 // openArchiveStore sets damaged files aside. The groups then refill the archive.
 func (e *Environment) openArchiveStore(clock *logarchive.Clock) (*archivestore.Store, error) {
+	device := disk.NewDeviceLoad(e.file.DataDirectory)
 	options := archivestore.Options{
 		Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: clock.GetTime,
 		SnapshotLogBytes: archiveSnapshotFactor * int64(e.GetSettings().SnapshotBytes),
+		IsDeviceBusy:     func() bool { return device.IsBusy(time.Now()) },
 	}
 	if e.options.EnableFaults {
 		options.FS = e.options.Faults.WrapFileSystem(vfs.Default)
