@@ -126,20 +126,3 @@ func TestKnownIssueCloseBeginsWithoutLedger1AndShard1(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "did not answer", err)
 }
-
-// See journal/bugs/close/midnight-close-pays-next-date.md.
-func TestKnownIssueDebtChangedAfterMidnightWaitsForTheCutOff(t *testing.T) {
-	f := newFixture(t)
-	f.scheduleMidnightClose()
-	f.applyText(1, `post {debtor: "alice" id: "next" creditor: "bob" amount: 90 value_date: 20823}`,
-		`cancel_obligation {request_id: "cancel" debtor: "alice" id: "debt"}`)
-	f.runUntil(startTimeMS + swap.DayMS)
-	f.applyText(1, `amend {request_id: "raise" debtor: "alice" id: "next" amount: 100}`)
-	reserve := buildReserve(1, "early", 0, 100)
-	reserve.Allocations, reserve.Terms.FirstTimeoutMS, reserve.Terms.LeaseUntilMS = nil, f.timeMS+30_000, f.timeMS+30_000
-	var err error
-	if state := f.applySwapCommand(1, reserve); state != pb.LegRefused {
-		err = fmt.Errorf("before the cut-off, a leg of the next date's debt has state=%s, expected %s", state, pb.LegRefused)
-	}
-	knownissue.ExpectFailure(t, "LOCKED, expected", err)
-}

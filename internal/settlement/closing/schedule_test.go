@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -228,4 +229,42 @@ func TestDebtPostedAfterMidnightJoinsNoCycleBeforeTheCutOff(t *testing.T) {
 		t.Errorf("after the cut-off, the leg has state=%s, expected %s", state, pb.LegLocked)
 	}
 	f.requireOpenDebts(1, "earlier=1", "next=100")
+}
+
+func TestDebtChangedOrNamedAfterMidnightWaitsForTheCutOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		valueDate int
+		change    string
+	}{
+		"raised":    {20823, `amend {request_id: "raise" debtor: "alice" id: "next" amount: 101}`},
+		"advanced":  {20830, `amend {request_id: "advance" debtor: "alice" id: "next" value_date: 20823}`},
+		"postponed": {20822, `amend {request_id: "postpone" debtor: "alice" id: "next" value_date: 20823}`},
+		"named":     {valueDate: 20823},
+	} {
+		f := newFixture(t)
+		f.scheduleMidnightClose()
+		f.applyText(1, fmt.Sprintf(`post {debtor: "alice" id: "next" creditor: "bob" amount: 100 value_date: %d}`, test.valueDate),
+			`cancel_obligation {request_id: "cancel" debtor: "alice" id: "debt"}`)
+		f.runUntil(startTimeMS + swap.DayMS)
+		reserveLeg := func(id string) pb.LegState {
+			reserve := buildReserve(1, id, 0, 100)
+			reserve.Allocations, reserve.Terms.FirstTimeoutMS, reserve.Terms.LeaseUntilMS = nil, f.timeMS+30_000, f.timeMS+30_000
+			if test.change == "" {
+				reserve.Allocations = wire.AppendAllocation(nil, "next", 100)
+			}
+			return f.applySwapCommand(1, reserve)
+		}
+		if test.change != "" {
+			f.applyText(1, test.change)
+		}
+		if state := reserveLeg("early"); state != pb.LegRefused {
+			t.Errorf("%s: before the cut-off, a leg of the next date's debt has state=%s, expected %s", name, state, pb.LegRefused)
+			continue
+		}
+		// No close begins, so the wait ends.
+		f.runUntil(f.timeMS + 6*60_000)
+		if state := reserveLeg("late"); state != pb.LegLocked {
+			t.Errorf("%s: after the wait, a leg of the debt has state=%s, expected %s", name, state, pb.LegLocked)
+		}
+	}
 }

@@ -17,7 +17,7 @@ func (l *Ledger) findChangeable(debtor, id string) (debts.Ref, *debts.Obligation
 	if !isFound {
 		key := debts.ComputeKey(debtor, id)
 		if stored := l.findDeferred(number, key); stored != nil {
-			found, isFound = l.reloadObligation(key, stored), true
+			found, isFound = l.reloadObligation(key, stored, l.getReleaseTimeMS()), true
 		}
 	}
 	if !isFound || found.GetRecord().HasFlag(debts.FlagCancelRequested) {
@@ -66,6 +66,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	l.changeObligation(found, debts.Change{
 		Action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, Operator: command.Operator,
 		Amount: amount, ValueDate: command.ValueDate, DueAtMS: l.getDueTimeMS(command.ValueDate),
+		AwaitsRelease: l.getDueTimeMS(command.ValueDate) > l.getReleaseTimeMS(),
 	})
 	l.updateTrackedPart(found)
 	return l.reportObligation(found)

@@ -221,29 +221,29 @@ func requireDecodable(err error) {
 	}
 }
 
-// reloadObligation moves a result of findDeferred to memory, and marks it as due if it is.
-func (l *Ledger) reloadObligation(key machine.IDKey, found *deferred.Obligation) debts.Ref {
+// reloadObligation moves a result of findDeferred to memory, and marks it as due if it is at releaseTimeMS.
+func (l *Ledger) reloadObligation(key machine.IDKey, found *deferred.Obligation, releaseTimeMS int64) debts.Ref {
 	l.invalidateProbes(hashPostKey(&key))
 	l.deferred.RemoveObligation(key, found)
 	delete(l.readAheadDebts, key)
 	l.getDebts(found.GetDebtor())
 	reloaded := l.debts.ReloadObligation(found.Stored, &l.accounts)
-	if found.DueAtMS <= l.timeMS {
+	if found.DueAtMS <= releaseTimeMS {
 		l.markObligationDue(reloaded)
 		l.markDeadlineIfMissed(reloaded)
 	}
 	return reloaded
 }
 
-// releaseNamedDebts lets a client's leg pay the obligations of payer that are due and await their release.
-func (l *Ledger) releaseNamedDebts(payer int32, allocations []debts.NamedAllocation) {
-	if !l.deferred.MayHaveDue(l.timeMS) || !l.deferred.HasDebts(payer, 1) {
+// releaseNamedDebts lets a client's leg pay the obligations of payer that are due at releaseTimeMS and await their release.
+func (l *Ledger) releaseNamedDebts(payer int32, allocations []debts.NamedAllocation, releaseTimeMS int64) {
+	if !l.deferred.MayHaveDue(releaseTimeMS) || !l.deferred.HasDebts(payer, 1) {
 		return
 	}
 	for _, named := range allocations {
 		key := debts.ComputeKey(l.accounts.GetName(payer), named.ID)
-		if found := l.findDeferred(payer, key); found != nil && found.DueAtMS <= l.timeMS {
-			l.reloadObligation(key, found)
+		if found := l.findDeferred(payer, key); found != nil && found.DueAtMS <= releaseTimeMS {
+			l.reloadObligation(key, found, releaseTimeMS)
 		}
 	}
 }
@@ -266,5 +266,5 @@ func (l *Ledger) releasePairDebts(payer, payee int32) {
 		}
 		return found != nil
 	}))
-	l.releaseNamedDebts(payer, allocations)
+	l.releaseNamedDebts(payer, allocations, l.timeMS)
 }

@@ -56,7 +56,7 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *swaps.Leg) s
 	l.setParties(added, command.Payer, command.Payee, &prepared.parties)
 	isResolved := added.Payer != compact.None
 	if len(prepared.allocations) > 0 {
-		l.releaseNamedDebts(added.Payer, prepared.allocations)
+		l.releaseNamedDebts(added.Payer, prepared.allocations, l.getReleaseTimeMS())
 		isResolved = l.resolveAllocations(added, prepared.allocations)
 	}
 

@@ -10,8 +10,11 @@
 A paying close that an operator begins before midnight has the same effect.
 
 **Cost.** The next date's urgent debts wait for the close. That wait ends after 5 minutes if no close begins, and once a leg in doubt delays the cut-off, because an outage must not stop a whole value date.
-A debt that a member changes during the wait, or that a submitted cycle names, is due at once. The audit cannot tell such a payment from that of a date which is closed late.
+The audit cannot tell an early payment from that of a date which is closed late.
 
 **Tests.** `TestNextValueDateWaitsForCloseAtMidnight`, `TestDebtPostedAfterMidnightJoinsNoCycleBeforeTheCutOff` and `TestNextValueDateStartsIfScheduledCloseDoesNotBegin`.
 
 **Trades.** A test of the fix found that a matched trade of the next value date still took those funds. It now waits for the cut-off too: `TestTradeOfTheNextValueDateWaitsForCloseAtMidnight`.
+
+**Changed and named debts.** A change, or a submitted cycle, took a deferred debt from disk and marked it as due by the ledger's time, and so did a new value date. All three now use the release time.
+The completion of a lost leg does not, because the other ledgers have paid. `TestDebtChangedOrNamedAfterMidnightWaitsForTheCutOff`.

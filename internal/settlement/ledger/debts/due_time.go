@@ -84,7 +84,7 @@ func (d *Partition) changeValueDate(index int32, change *Change, timeMS int64) {
 	attributes.ValueDate, attributes.DueAtMS = change.ValueDate, change.DueAtMS
 	d.replaceAttributes(target, &attributes)
 	target.flags &^= FlagNotDue
-	if change.DueAtMS > timeMS {
+	if change.DueAtMS > timeMS || change.AwaitsRelease {
 		target.flags |= FlagNotDue
 		t.scheduleDueTime(index)
 	}

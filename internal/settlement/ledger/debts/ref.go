@@ -55,6 +55,8 @@ type Change struct {
 	ValueDate              uint32
 	DueAtMS                int64
 	SetFlags, ClearedFlags Flags
+	// AwaitsRelease gives the obligation FlagNotDue even if DueAtMS has come.
+	AwaitsRelease bool
 	// NeedsRecord gives a change without an Action a record even if the pair's nettable amount stays.
 	NeedsRecord bool
 	// RanksUrgent moves an urgent obligation before the routine ones of its pair.
