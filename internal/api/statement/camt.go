@@ -47,15 +47,12 @@ func escapeText(text string) string {
 }
 
 // AppendHeader derives the ID and the time from the content, so that every download of a file is the same.
-func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, lastDate string, excludedLedgers []uint32) []byte {
-	content := fmt.Append(nil, first.Participant, first.Date, lastDate, first.CutOffAtMs)
-	if len(excludedLedgers) > 0 {
-		content = fmt.Append(content, excludedLedgers)
-	}
+func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, extent Extent) []byte {
+	content := fmt.Append(nil, first.Participant, first.Date, extent.LastDate, first.CutOffAtMs, extent.ExcludedLedgers, extent.LastCutOffsMS)
 	digest := sha256.Sum256(content)
 	return fmt.Appendf(buffer, xml.Header+
 		`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>`+"\n"+
-		"<GrpHdr><MsgId>%s-%x</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", lastDate, digest[:12],
+		"<GrpHdr><MsgId>%s-%x</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", extent.LastDate, digest[:12],
 		formatTime(first.CutOffAtMs))
 }
 

@@ -80,3 +80,14 @@ func TestCamtEntryOfMoveOrTradeHasItsReference(t *testing.T) {
 		}
 	}
 }
+
+func TestCamtMessageIDFollowsEachLastCutOff(t *testing.T) {
+	t.Parallel()
+	first, headers := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}, map[string]bool{}
+	for _, cutOffsMS := range [][]int64{{5, 6}, {5, 7}, {8, 6}, {5, 6}} {
+		headers[string(camtRenderer{}.AppendHeader(nil, first, Extent{LastDate: "2027-01-05", LastCutOffsMS: cutOffsMS}))] = true
+	}
+	if len(headers) != 3 {
+		t.Errorf("headers=%v, expected one for each of 3 versions of the last day", headers)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // csvRenderer gives balances and unpaid debts rows like those of the entries, so that the file has one shape.
 type csvRenderer struct{}
 
-func (csvRenderer) AppendHeader(buffer []byte, _ *pb.AccountStatement, _ string, _ []uint32) []byte {
+func (csvRenderer) AppendHeader(buffer []byte, _ *pb.AccountStatement, _ Extent) []byte {
 	return append(buffer, "date,participant,ledger,currency,time,kind,counterparty,amount,balance_change,balance,"+
 		"obligation_id,cycle_id,request_id,reference,counterparty_id,operator\n"...)
 }

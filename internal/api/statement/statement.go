@@ -12,10 +12,19 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// Extent describes the end and the ledgers of a file.
+type Extent struct {
+	LastDate        string
+	ExcludedLedgers []uint32
+	// LastCutOffsMS has the cut-off of LastDate on each other ledger, in order. A ledger that closes any day of the file
+	// again also closes that one again.
+	LastCutOffsMS []int64
+}
+
 // Renderer appends the pieces of one format to a buffer.
 type Renderer interface {
-	// AppendHeader starts a file that has the statements from first until lastDate, except those of excludedLedgers.
-	AppendHeader(buffer []byte, first *pb.AccountStatement, lastDate string, excludedLedgers []uint32) []byte
+	// AppendHeader starts a file that has the statements from first on.
+	AppendHeader(buffer []byte, first *pb.AccountStatement, extent Extent) []byte
 	// AppendPart fails if the format cannot represent part.
 	AppendPart(buffer []byte, part *pb.AccountStatement) ([]byte, *pb.Error)
 	AppendFooter(buffer []byte) []byte
@@ -40,7 +49,7 @@ func NewNoAccountError(participant, firstDate, lastDate string) *pb.Error {
 
 // WriteFile writes one file, or nothing if parts is empty, and returns the number of parts.
 func WriteFile(
-	writer io.Writer, renderer Renderer, parts iter.Seq2[*pb.AccountStatement, error], lastDate string,
+	writer io.Writer, renderer Renderer, parts iter.Seq2[*pb.AccountStatement, error], extent Extent,
 ) (partCount int, err error) {
 	var buffer []byte
 	for part, err := range parts {
@@ -49,7 +58,7 @@ func WriteFile(
 		}
 		partCount++
 		if partCount == 1 {
-			buffer = renderer.AppendHeader(buffer, part, lastDate, nil)
+			buffer = renderer.AppendHeader(buffer, part, extent)
 		}
 		var rejection *pb.Error
 		buffer, rejection = renderer.AppendPart(buffer, part)

@@ -176,7 +176,15 @@ func writeExportedStatement(
 		return err
 	}
 	parts, lastDate := source.IterateStatements(command.Context(), dates, request.Participant), dates[len(dates)-1]
-	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, lastDate)
+	indexes, err := source.ReadIndexes(command.Context(), lastDate)
+	if err != nil {
+		return err
+	}
+	extent := statement.Extent{LastDate: lastDate}
+	for _, index := range indexes {
+		extent.LastCutOffsMS = append(extent.LastCutOffsMS, index.CutOffAtMs)
+	}
+	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, extent)
 	if err == nil && partCount == 0 {
 		return statement.NewNoAccountError(request.Participant, dates[0], lastDate)
 	}

@@ -26,10 +26,9 @@ type statementPosition struct{ dayIndex, blockIndex int }
 
 // statementPage collects one response.
 type statementPage struct {
-	participant, lastDate string
-	ledgers               wire.LedgerSet
-	// excludedLedgers are those of the last day that ledgers lacks.
-	excludedLedgers []uint32
+	participant string
+	ledgers     wire.LedgerSet
+	extent      statement.Extent
 	// renderer is nil if the response has messages instead of text.
 	renderer  statement.Renderer
 	response  pb.GetDayStatementResponse
@@ -60,10 +59,9 @@ func (s *Service) GetDayStatement(
 		return nil, err
 	}
 	days := period.days
-	page.participant, page.lastDate = request.Participant, days[len(days)-1].Date
+	page.participant = request.Participant
 	page.ledgers, page.response.OmittedLedgers = period.selected&^period.omitted, period.omitted.ListLedgers()
-	closed, unclosed := splitByPhase(days[len(days)-1])
-	page.excludedLedgers = ((closed | unclosed) &^ page.ledgers).ListLedgers()
+	page.extent = buildExtent(days[len(days)-1], page.ledgers)
 	position := statementPosition{dayIndex: start.SourceIndex, blockIndex: int(blockIndex)}
 	// A page has the entries of one day at most, so its time does not grow with the period.
 	for position.dayIndex < len(days) && page.byteCount == 0 {
@@ -87,6 +85,18 @@ func (s *Service) GetDayStatement(
 	}
 	page.response.Text = string(page.text)
 	return &page.response, nil
+}
+
+func buildExtent(lastDay *pb.BusinessDay, included wire.LedgerSet) statement.Extent {
+	extent := statement.Extent{LastDate: lastDay.Date}
+	for _, ledger := range lastDay.Ledgers {
+		if included&wire.NewLedgerSet(ledger.Ledger) == 0 {
+			extent.ExcludedLedgers = append(extent.ExcludedLedgers, ledger.Ledger)
+		} else {
+			extent.LastCutOffsMS = append(extent.LastCutOffsMS, ledger.CutOffAtMs)
+		}
+	}
+	return extent
 }
 
 // fillStatementPage adds blocks of day from position on, and returns the position after them.
@@ -142,7 +152,7 @@ func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
 			continue
 		}
 		if !p.hasHeader {
-			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.lastDate, p.excludedLedgers), true
+			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.extent), true
 		}
 		p.text, err = p.renderer.AppendPart(p.text, part)
 		if err != nil {
