@@ -203,7 +203,18 @@ and compare each closed day that has moved with its seal.`,
 		opened.SkipsMovedDays = skipsMovedDays
 		return opened.Verify(command.Context(), state)
 	}
+	checkBackupFile := flags.cluster.withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
+		if err := access.CheckBackupRunning(command.Context()); err != nil {
+			return fmt.Errorf("%w. To verify a backup without the cluster, name its location", err)
+		}
+		return nil
+	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if cmp.Or(arguments...) == "" {
+			if err := checkBackupFile(command, nil); err != nil {
+				return err
+			}
+		}
 		verification, err := verifyState(cmp.Or(arguments...))
 		for attempt := 1; errors.Is(err, backup.ErrExpired) && attempt < maxVerificationAttempts; attempt++ {
 			verification, err = verifyState(cmp.Or(arguments...))

@@ -194,13 +194,21 @@ func (a *Access) RestoreGroupVersion(ctx context.Context, group config.NodeID) e
 
 // CheckBackupFile fails if the operator's directory does not describe the cluster's continuous backup, as in a copy of
 // that directory from before "backup enable".
-func (a *Access) CheckBackupFile(ctx context.Context) error {
+func (a *Access) CheckBackupFile(ctx context.Context) error { return a.checkBackupFile(ctx, false) }
+
+// CheckBackupRunning is CheckBackupFile, and also fails if the cluster has no continuous backup any more.
+func (a *Access) CheckBackupRunning(ctx context.Context) error { return a.checkBackupFile(ctx, true) }
+
+func (a *Access) checkBackupFile(ctx context.Context, needsBackup bool) error {
 	if a.IsLocal() {
 		return nil
 	}
 	view, err := a.machines.RefreshState(ctx)
 	if err != nil {
 		return fmt.Errorf("ask the machines for the continuous backup: %w", err)
+	}
+	if needsBackup && view.State.SecretDigests[config.BackupFileName] == nil {
+		return errors.New("the cluster has no continuous backup")
 	}
 	directory := a.layout.getOperatorCredentials()
 	if view.State.SecretDigests[config.BackupFileName] != nil && view.State.ReadCurrentSecret(directory, config.BackupFileName) == nil {

@@ -24,8 +24,8 @@ import (
 const (
 	// claimTimeout covers the start of an archive.
 	claimTimeout = 30 * time.Second
-	// objectCheckTimeout bounds an archive's listing of the location.
-	objectCheckTimeout = 10 * time.Minute
+	// objectCheckTimeout bounds an archive's reading of the last state.
+	objectCheckTimeout = time.Hour
 )
 
 // OmittedOptions names the settings of a continuous backup that the operator has not given.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/replication/archivestore"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -54,6 +56,9 @@ type Repository struct {
 	objects    objectstore.Store
 	key        Key
 	descriptor Descriptor
+	// damagedChunks has the names of the chunks that count as absent until a copier has written them again. They are
+	// not deleted, because a read may have been wrong and an earlier state may need them.
+	damagedChunks sync.Map
 }
 
 // NewRepository performs no I/O.
@@ -98,10 +103,10 @@ func formatChunkName(id []byte) string { return chunkDirectory + "/" + hex.Encod
 func (r *Repository) getChunk(ctx context.Context, id []byte) ([]byte, error) {
 	content, err := r.getDecrypted(ctx, formatChunkName(id))
 	if err == nil && !hmac.Equal(r.key.computeMAC(content), id) {
-		return nil, fmt.Errorf("the backup's object %s has the content of another", formatChunkName(id))
+		err = fmt.Errorf("the backup's object %s %w: it has the content of another", formatChunkName(id), errDamaged)
 	}
 	if errors.Is(err, errDamaged) {
-		return nil, fmt.Errorf("%w; once you delete it, a running backup stores it again if the last state needs it", err)
+		return nil, fmt.Errorf(`%w; "cervane backup status" makes a running backup store it again if the last state needs it`, err)
 	}
 	return content, err
 }
@@ -192,8 +197,51 @@ func collectChunks(manifests []Manifest) map[string]bool {
 	return isListed
 }
 
-// checkLastState fails unless the location has a cut at cutTimeMS or later, and each chunk of the last one. It reads no
-// chunk. A copier may run meanwhile.
+// listLastStateChunks is listChunks for the files that a restore of the manifest's last cut reads.
+func listLastStateChunks(manifest *pb.BackupManifest) [][]byte {
+	if manifest.CutTimeMs != manifest.LastTimeMs {
+		return listChunks(manifest)
+	}
+	needed := new(pb.BackupManifest)
+	for _, archive := range manifest.Archives {
+		files, firstSequence := new(pb.BackupArchive), getLastSegment(archive.Segments).Sequence
+		for _, stored := range archive.Origins {
+			if slices.ContainsFunc(archivestore.ListOrigins(archive.Catalog), matchOrigin(stored.Origin)) {
+				files.Origins, firstSequence = append(files.Origins, stored), min(firstSequence, stored.Origin.FirstSegment)
+			}
+		}
+		files.Segments = slices.DeleteFunc(slices.Clone(archive.Segments), func(segment *pb.BackupSegment) bool { return segment.Sequence < firstSequence })
+		needed.Archives = append(needed.Archives, files)
+	}
+	return listChunks(needed)
+}
+
+// readChunks returns, by ID, the error of each of ids that is missing or damaged.
+func (r *Repository) readChunks(ctx context.Context, ids [][]byte) (map[string]error, error) {
+	defects := map[string]error{}
+	var mutex sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(transferCount)
+	for _, id := range ids {
+		reads.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			_, err := r.getChunk(ctx, id)
+			if !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			defects[string(id)] = err
+			return nil
+		})
+	}
+	return defects, reads.Wait()
+}
+
+// checkLastState fails unless the location has a cut at cutTimeMS or later, each chunk of the last one's manifest, and
+// the right content in those that a restore reads. It adds to damagedChunks. A copier may run meanwhile.
 func (r *Repository) checkLastState(ctx context.Context, cutTimeMS int64) error {
 	if err := r.checkClaim(ctx); err != nil {
 		return err
@@ -206,23 +254,29 @@ func (r *Repository) checkLastState(ctx context.Context, cutTimeMS int64) error 
 	if err != nil {
 		return err
 	}
-	missingIDs := slices.DeleteFunc(listChunks(earlier.BackupManifest), func(id []byte) bool {
-		_, isStored := slices.BinarySearch(names, formatChunkName(id))
-		return isStored
-	})
-	if len(missingIDs) == 0 {
-		return nil
+	defects, err := r.readChunks(ctx, listLastStateChunks(earlier.BackupManifest))
+	for _, id := range listChunks(earlier.BackupManifest) {
+		if _, isStored := slices.BinarySearch(names, formatChunkName(id)); !isStored {
+			defects[string(id)] = fs.ErrNotExist
+		}
+	}
+	if err != nil || len(defects) == 0 {
+		return err
 	}
 	// The retention may have deleted a chunk that the next manifest no longer lists.
 	later, err := r.readLastCutManifest(ctx, cutTimeMS)
 	if err != nil {
 		return err
 	}
-	isListed := collectChunks([]Manifest{later})
-	if index := slices.IndexFunc(missingIDs, func(id []byte) bool { return isListed[string(id)] }); index >= 0 {
-		return fmt.Errorf("the location lacks %s, which the last state needs", formatChunkName(missingIDs[index]))
+	for _, id := range listChunks(later.BackupManifest) {
+		if name, defect := formatChunkName(id), defects[string(id)]; errors.Is(defect, errDamaged) {
+			r.damagedChunks.Store(name, true)
+			err = fmt.Errorf("the location has a damaged %s, which the last state needs", name)
+		} else if defect != nil {
+			err = fmt.Errorf("the location lacks %s, which the last state needs", name)
+		}
 	}
-	return nil
+	return err
 }
 
 func (r *Repository) readLastCutManifest(ctx context.Context, minCutTimeMS int64) (last Manifest, err error) {

@@ -32,7 +32,9 @@ func (c *Copier) listStoredChunks(ctx context.Context) error {
 	}
 	c.storedChunks = make(map[string]bool, len(names))
 	for _, name := range names {
-		c.storedChunks[name] = true
+		if _, isDamaged := c.config.Repository.damagedChunks.Load(name); !isDamaged {
+			c.storedChunks[name] = true
+		}
 	}
 	if c.latest.BackupManifest != nil && c.lacksChunks(c.latest.BackupManifest) {
 		c.latest.BackupManifest, c.isLatestOpen = nil, false

@@ -74,7 +74,7 @@ func (r *Runner) GetStatus() *pb.BackupStatus {
 }
 
 // CheckStatus is GetStatus for the present files, which Run may have yet to follow. With checksObjects, it also reports
-// and has repaired a last state that the location has lost in part.
+// and has repaired a last state that the location has lost in part, or damaged.
 func (r *Runner) CheckStatus(ctx context.Context, checksObjects bool) *pb.BackupStatus {
 	current, err := r.loadTarget()
 	published := r.status.Load()

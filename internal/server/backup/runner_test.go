@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -110,18 +108,20 @@ func TestStatusReportsADeletedChunkAndHasItStoredAgain(t *testing.T) {
 	f.requireState(time.Time{}, 10, 10)
 }
 
-func TestKnownIssueStatusNoticesADamagedChunk(t *testing.T) {
+func TestStatusReportsADamagedChunkAndHasItStoredAgain(t *testing.T) {
 	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
 	f.claimLocation()
 	runner := f.newRunner()
 	f.startRunner(runner)
-	f.waitForCut(runner, func(status *pb.BackupStatus) bool { return status.Problem == "" })
+	isComplete := func(status *pb.BackupStatus) bool { return status.Problem == "" }
+	f.waitForCut(runner, isComplete)
 	require.NoError(t, os.WriteFile(f.getFirstChunkPath(), []byte("damage"), 0o600))
-	var failure error
-	if _, err := f.readLastIndexes(time.Time{}); err != nil && runner.CheckStatus(t.Context(), true).Problem == "" {
-		failure = fmt.Errorf("the status has no problem, but a restore fails: %w", err)
+	if status := runner.CheckStatus(t.Context(), true); !strings.Contains(status.Problem, "has a damaged chunks/") {
+		t.Fatalf("status={%v}, expected a damaged chunk", status)
 	}
-	knownissue.ExpectFailure(t, "the status has no problem", failure)
+	f.waitForCut(runner, isComplete)
+	f.requireState(time.Time{}, 10, 10)
 }
 
 func TestDayStoreServesBeforeTheFirstCopy(t *testing.T) {

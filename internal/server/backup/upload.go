@@ -146,6 +146,7 @@ func (u *uploader) uploadChunk(name string, chunk []byte) error {
 	if err := u.repository.putEncrypted(u.ctx, name, chunk); err != nil {
 		return err
 	}
+	u.repository.damagedChunks.Delete(name)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.storedChunks[name] = true

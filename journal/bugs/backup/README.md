@@ -13,6 +13,7 @@
 - [A snapshot never reached the log archive over a slow link](refill-cancels-itself.md)
 - [A replaced log archive deleted its successor's chunks](replaced-archive-prunes.md)
 - [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
-- [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md) (known issue)
+- [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
 - [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
+- [`backup verify` checked an earlier location](verify-in-outdated-directory.md)
 - [A rebuild lost confirmed writes while the group's time stood still](witness-without-index.md)

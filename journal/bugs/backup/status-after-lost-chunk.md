@@ -12,6 +12,11 @@
 
 **Tests.** `TestStatusReportsADeletedChunkAndHasItStoredAgain`, `TestNextCopyStoresADeletedChunkAgain`.
 
-## Still open
+## A damaged chunk
 
-The status reads no chunk, so it misses one whose content is damaged: `TestKnownIssueStatusNoticesADamagedChunk`. Only a download of the whole state can tell, which is `backup verify`.
+The listing missed a chunk with another content. The archive now also downloads and authenticates those that a restore of the last state reads, and the next copy overwrites a damaged one.
+It is not deleted, because the read may have been wrong. Remembering sizes and modification times would be cheaper, but misses the damage of a medium.
+
+**Cost.** Each status downloads the archives' present snapshots and the segments after them.
+
+**Test.** `TestStatusReportsADamagedChunkAndHasItStoredAgain`.
