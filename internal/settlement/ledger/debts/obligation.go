@@ -13,10 +13,14 @@ import (
 
 // Obligation mirrors pb.Obligation, which documents the fields. They fill 96 bytes, so one more byte would add 8.
 type Obligation struct {
-	// sequence and children come first, so that a search of a tree or of the order reads one cache line.
+	// A search of a tree or of the order reads only the first 32 bytes, which lie in one cache line.
 	sequence uint64
 	// children are the subtrees of older and of newer obligations in a tree of the pair.
-	children                            [2]int32
+	children [2]int32
+	// text is described at idOffset.
+	text                                compact.Text
+	idLength                            uint8
+	flags                               Flags
 	amount, pending, settled, cancelled int64
 	postedAmount, postedAtMS            int64
 	// lastPaymentCursor is that of the last entry that paid a part, or 0.
@@ -24,10 +28,6 @@ type Obligation struct {
 	// debtDigest is the result of ComputeDigest.
 	debtDigest       uint64
 	debtor, creditor int32
-	// text is described at idOffset.
-	text     compact.Text
-	idLength uint8
-	flags    Flags
 }
 
 // Flags is a bit set. The exported flags are the conditions that keep new legs from an obligation.
