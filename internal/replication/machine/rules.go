@@ -312,6 +312,9 @@ const (
 // VersionSealedRecords: every replica reads pb.MemberReport.sealed_record_id.
 const VersionSealedRecords = 8
 
+// VersionWitnessedCommits: a shard's leader logs pb.LogEntry.witnessed_commits.
+const VersionWitnessedCommits = 8
+
 // Accepted losses and restores.
 const (
 	// VersionWaitingLegs: no hold, value date or amount of a debt refuses a lost leg. While one waits, a ledger admits the

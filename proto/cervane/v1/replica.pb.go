@@ -2905,7 +2905,7 @@ type LogEntry struct {
 	CompressedRequests []byte `protobuf:"bytes,12,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
 	// With renews_archive_lease: the ArchiveLeaseToken.archive_id of the archive that holds the lease, or 0.
 	LeaseArchiveId uint32 `protobuf:"varint,13,opt,name=lease_archive_id,json=leaseArchiveId,proto3" json:"lease_archive_id,omitempty"`
-	// From version 8: the other groups' commits that the leader has witnessed since its previous entry with requests.
+	// From version 8: in an entry with requests, the last commit of each other group that the leader has witnessed.
 	WitnessedCommits []*GroupCommit `protobuf:"bytes,20,rep,name=witnessed_commits,json=witnessedCommits,proto3" json:"witnessed_commits,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
