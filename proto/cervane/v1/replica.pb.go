@@ -1477,8 +1477,10 @@ func (x *GroupRecord) GetRemainingBytes() uint64 {
 }
 
 type GroupRecordBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*GroupRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*GroupRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Set only by a leader for a shard: a committed term that is no earlier than that of any record.
+	AppliedTerm   uint64 `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *GroupRecordBatch) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
 }
 
 type GroupLeadership struct {
@@ -3316,9 +3325,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fremaining_bytes\x182 \x01(\x04R\x0eremainingBytes\"E\n" +
+	"\x0fremaining_bytes\x182 \x01(\x04R\x0eremainingBytes\"h\n" +
 	"\x10GroupRecordBatch\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"m\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\x12!\n" +
+	"\fapplied_term\x18\n" +
+	" \x01(\x04R\vappliedTerm\"m\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
