@@ -129,9 +129,10 @@ func (s *stream) followAdvice(book *advice.Book, loaded *day, firm int32) (trial
 		ledger.hasIssuer = true
 	}
 	ledger.encoder.AddTransfer(&journal.Transfer{Payer: issuer, Payee: uint32(firm), Amount: option.Deposit})
-	if err := s.deliverEvents(); err != nil {
+	if err := s.decodeEvents(); err != nil {
 		return trial, err
 	}
+	s.applyInputs()
 	s.watchedPayer, s.watchedAmount = firm, 0
 	err = s.runUntilIdle(nil)
 	trial.actualCleared = s.watchedAmount

@@ -21,6 +21,7 @@ type options struct {
 	file, profileFile                            string
 	parameters                                   workload.Parameters
 	settings                                     config.Settings
+	timeFactor                                   float64
 	workerCount, quoteCount                      int
 	isBacklog, isReleased, hasBaseline, hasBound bool
 }
@@ -64,6 +65,8 @@ func parseFlags(shape workload.Shape) *options {
 	flags.BoolVar(&s.SetOff, "set-off", s.SetOff, "set_off")
 	flags.IntVar(&s.MaxInFlightCycles, "max-in-flight", s.MaxInFlightCycles, "max_in_flight_cycles")
 	flags.IntVar(&parsed.workerCount, "workers", 1, "goroutines that search")
+	flags.Float64Var(&parsed.timeFactor, "time-factor", 0,
+		"virtual seconds that one second of the finder's steps and jobs takes; 1 shows whether it keeps up")
 	flags.IntVar(&parsed.quoteCount, "advice", 0, "afterwards, follow the funding advice of this many random firms")
 	flags.StringVar(&parsed.profileFile, "cpu-profile", "", "write a CPU profile of the run to `file`")
 	_ = flags.Parse(os.Args[1:]) // An error exits.
@@ -86,7 +89,7 @@ func run(parsed *options) error {
 	if err != nil {
 		return err
 	}
-	finished, err := measureFinder(finderConfig, loaded)
+	finished, err := measureFinder(finderConfig, loaded, parsed.timeFactor)
 	stopProfile()
 	if err != nil {
 		return err
@@ -111,6 +114,7 @@ func run(parsed *options) error {
 // measurement counts what a strategy settled, and for the finder what that cost.
 type measurement struct {
 	cycleCount, legCount, dischargedCount, steadyDischargedCount int
+	firstLedgerLegCount                                          int
 	value                                                        float64
 	// delaysMS holds, for each cycle, the time from the posting of its last obligation to its start.
 	delaysMS               []int32
@@ -130,11 +134,12 @@ func (m *measurement) printDetails() {
 		fmt.Printf("  discharged/s=%d after the first minute\n",
 			1000*int64(m.steadyDischargedCount)/(m.trafficMS-steadyStateMS))
 	}
+	fmt.Printf("  legs=%d legs_on_ledger_1=%d\n", m.legCount, m.firstLedgerLegCount)
 	slices.Sort(m.delaysMS)
 	if len(m.delaysMS) > 0 {
 		getQuantile := func(share float64) int32 { return m.delaysMS[int(share*float64(len(m.delaysMS)))] }
-		fmt.Printf("  planned_after_ms: p50=%d p99=%d p99.5=%d p99.9=%d idle_after_ms=%d\n",
-			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), m.idleAfterMS)
+		fmt.Printf("  planned_after_ms: p50=%d p99=%d p99.5=%d p99.9=%d max=%d idle_after_ms=%d\n",
+			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), slices.Max(m.delaysMS), m.idleAfterMS)
 	}
 	fmt.Printf(
 		"  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f\n",

@@ -58,6 +58,11 @@ type stream struct {
 	inputs   []*finder.Input
 	batch    []byte
 	result   measurement
+	// Each step takes timeFactor times its wall time in virtual time, and the next starts at busyUntilMS.
+	timeFactor, busyUntilMS float64
+	// jobResults holds the result of a job that ends at jobEndMS.
+	jobResults []finder.JobResult
+	jobEndMS   int64
 	// watchedAmount sums the settled cycles in which watchedPayer pays.
 	watchedPayer  int32
 	watchedAmount int64
@@ -87,10 +92,10 @@ func measureCPU(total *time.Duration, run func()) {
 	*total += getTime() - startTime
 }
 
-func measureFinder(config finder.Config, loaded *day) (*stream, error) {
+func measureFinder(config finder.Config, loaded *day, timeFactor float64) (*stream, error) {
 	s := &stream{
 		config: config, finder: finder.New(config), ledgers: make([]modelLedger, len(config.Ledgers)),
-		due: map[int64]*tickEvents{},
+		due: map[int64]*tickEvents{}, timeFactor: timeFactor,
 	}
 	for index := range s.ledgers {
 		s.decoders = append(s.decoders, s.finder.NewDecoder(uint32(index+1)))
@@ -113,15 +118,18 @@ func measureFinder(config finder.Config, loaded *day) (*stream, error) {
 }
 
 func (s *stream) runUntilIdle(postings []posting) error {
-	for ; len(postings) > 0 || len(s.due) > 0 || !s.finder.GetStatus().Idle; s.nowMS += tickMS {
+	for ; len(postings) > 0 || len(s.due) > 0 || len(s.inputs) > 0 || !s.finder.GetStatus().Idle; s.nowMS += tickMS {
 		for ; len(postings) > 0 && int64(postings[0].atMS) <= s.nowMS; postings = postings[1:] {
 			events := s.getEvents(int64(postings[0].atMS) + s.getDelayMS(postings[0].ledger))
 			events.postings = append(events.postings, postings[0])
 		}
-		if err := errors.Join(s.commitEvents(), s.deliverEvents()); err != nil {
+		if err := errors.Join(s.commitEvents(), s.decodeEvents()); err != nil {
 			return err
 		}
-		s.planCycles()
+		if s.hasTimeInTick() {
+			s.applyInputs()
+			s.planCycles()
+		}
 	}
 	return nil
 }
@@ -168,6 +176,9 @@ func (s *stream) scheduleClaims(cycle *settlement) {
 	for hopIndex, ledger := range cycle.Ledgers[:cycle.HopCount] {
 		atMS := s.nowMS + 2*messageDelayMS + revealDelayMS + s.getDelayMS(ledger)
 		events := s.getEvents(atMS)
+		if ledger == 0 {
+			s.result.firstLedgerLegCount++
+		}
 		events.legs, settledAtMS = append(events.legs, legStep{cycle, hopIndex, true}), max(settledAtMS, atMS)
 	}
 	if slices.Contains(cycle.GetPayers(), s.watchedPayer) {
@@ -184,33 +195,56 @@ func (s *stream) scheduleClaims(cycle *settlement) {
 	result.delaysMS = append(result.delaysMS, int32(cycle.plannedAtMS)-cycle.lastPostingMS)
 }
 
-func (s *stream) deliverEvents() (err error) {
+func (s *stream) decodeEvents() (err error) {
 	measureCPU(&s.result.decodeTime, func() {
 		for index, decoder := range s.decoders {
 			err = errors.Join(err, decoder.DecodeEvents(uint64(s.nowMS), s.ledgers[index].encoder.GetBatch(),
 				func(input *finder.Input) { s.inputs = append(s.inputs, input) }))
 		}
 	})
-	startTime := time.Now()
-	measureCPU(&s.result.applyTime, func() { s.finder.ApplyAll(s.inputs) })
-	s.result.applyWallTime += time.Since(startTime)
-	s.inputs = s.inputs[:0]
 	return err
 }
 
+func (s *stream) hasTimeInTick() bool { return s.busyUntilMS < float64(s.nowMS+tickMS) }
+
+// measureStep is measureCPU for work of the planning goroutine, whose wall time it adds to wallTime.
+func (s *stream) measureStep(cpuTime, wallTime *time.Duration, run func()) {
+	startTime := time.Now()
+	measureCPU(cpuTime, run)
+	elapsed := time.Since(startTime)
+	*wallTime += elapsed
+	s.busyUntilMS = max(s.busyUntilMS, float64(s.nowMS)) + s.timeFactor*1000*elapsed.Seconds()
+}
+
+func (s *stream) applyInputs() {
+	s.measureStep(&s.result.applyTime, &s.result.applyWallTime, func() { s.finder.ApplyAll(s.inputs) })
+	s.inputs = s.inputs[:0]
+}
+
+// runJob runs a new job, and applies the result of one that has ended.
+func (s *stream) runJob() {
+	if job := s.finder.TakeJob(); job != nil {
+		startTime := time.Now()
+		measureCPU(&s.result.jobTime, func() {
+			job.Run(func(result finder.JobResult) { s.jobResults = append(s.jobResults, result) })
+		})
+		s.jobEndMS = s.nowMS + int64(s.timeFactor*1000*time.Since(startTime).Seconds())
+	}
+	for ; s.nowMS >= s.jobEndMS && len(s.jobResults) > 0; s.jobResults = s.jobResults[1:] {
+		s.finder.ApplyJobResult(s.jobResults[0])
+	}
+}
+
 func (s *stream) planCycles() {
-	for step := 0; step == 0 || step < maxStepsPerTick && s.finder.HasWork(); step++ {
+	for step := 0; step == 0 || step < maxStepsPerTick && s.hasTimeInTick() && s.finder.HasWork(); step++ {
 		var cycles []finder.Cycle
-		planTime, startTime := &s.result.planTime, time.Now()
+		planTime := &s.result.planTime
 		if s.nowMS > s.endMS {
 			planTime = &s.result.finishTime
 		}
-		measureCPU(planTime, func() { cycles = s.finder.Plan(s.nowMS) })
-		s.result.planWallTime += time.Since(startTime)
+		s.measureStep(planTime, &s.result.planWallTime, func() { cycles = s.finder.Plan(s.nowMS) })
 		measureCPU(&s.result.encodeTime, func() { s.batch = s.finder.AppendSubmissions(s.batch[:0], cycles) })
-		if job := s.finder.TakeJob(); job != nil {
-			measureCPU(&s.result.jobTime, func() { job.Run(s.finder.ApplyJobResult) })
-		}
+		s.runJob()
 		for _, cycle := range cycles {
 			started := &settlement{Cycle: cycle, plannedAtMS: s.nowMS, unlockedCount: cycle.HopCount}
 			started.submissionID = swap.FinderPrefix + incarnation + "/" + strconv.FormatUint(cycle.Number, 10)
