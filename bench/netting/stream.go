@@ -136,7 +136,8 @@ func (s *stream) runUntilIdle(postings []posting) error {
 
 func (s *stream) commitEvents() error {
 	for index := range s.ledgers {
-		s.ledgers[index].encoder.BeginBatch(journal.Header{TimeMS: s.nowMS})
+		ledger := &s.ledgers[index]
+		ledger.encoder.BeginBatch(journal.Header{TimeMS: s.nowMS, OpenObligationCount: uint32(ledger.obligations.GetCount())})
 	}
 	events := s.due[s.nowMS/tickMS]
 	delete(s.due, s.nowMS/tickMS)
