@@ -113,6 +113,7 @@
 - [One simulation engine](simulation-engine.md)
 - [Deterministic simulation](simulation.md)
 - [Sites in the cluster file](site-placement.md)
+- [One search for each debt of `sparse`](sparse-searches.md)
 - [Outcomes under expiry, partitions and outages](stable-outcomes.md)
 - [State-machine versions, digests and the migration from format 1](state-machine-versions.md)
 - [Settings in the replicated state](stored-settings.md)

@@ -265,6 +265,23 @@ func TestConcurrentWorkersLeaveNoFundableCycle(t *testing.T) {
 	}
 }
 
+// Every cycle has a multiple of swap.MaxHops hops, so one search lists several.
+func TestListedPathsLeaveNoFundableCycle(t *testing.T) {
+	for seed := range uint64(60) {
+		run, width := newRandomRun(t, seed+seed%2*firstConcurrentSeed), 3
+		for range 90 {
+			debtor := run.random.IntN(swap.MaxHops * width)
+			creditor := (debtor + 1 + swap.MaxHops*run.random.IntN(width)) % (swap.MaxHops * width)
+			ledger, amount := run.drawLedger(), run.drawAmount()
+			run.postObligation(ledger, fmt.Sprint("p", debtor), fmt.Sprint("p", creditor), amount)
+			run.depositFunds(ledger, fmt.Sprint("p", debtor), max(amount-run.random.Int64N(2), 1))
+			run.runStep()
+			run.settleQueued()
+		}
+		run.finishRun()
+	}
+}
+
 func TestFinderIsDeterministic(t *testing.T) {
 	longtest.SkipIfShort(t)
 	for _, seed := range listSeeds(20) {

@@ -76,7 +76,9 @@ type schedule struct {
 	stepCount int
 	// meanScanCounts is a moving average of the cost of one search, with and without a scan limit.
 	meanScanCounts [2]int
-	tasks          []task
+	// meanNonHubScanCount is the part of the first that is not spent at hubs.
+	meanNonHubScanCount int
+	tasks               []task
 }
 
 type standbySearch struct {

@@ -11,6 +11,9 @@ import (
 const (
 	// firstScanLimit keeps a search around hubs from delaying the other debts.
 	firstScanLimit = 8_000
+	// In a large graph without hubs, ordinary searches would reach that limit and be repeated. It therefore rises
+	// to scanLimitFactor times their mean, up to maxFirstScanLimit.
+	scanLimitFactor, maxFirstScanLimit = 10, 50_000
 	// A deferred search may scan about the whole graph, and at least minDeferredScanLimit arcs. With scarce funds it
 	// could enumerate paths for seconds, so one that needs more goes to a sweep, which remembers where paths fail.
 	minDeferredScanLimit = 1_000_000
@@ -263,6 +266,10 @@ func (f *Finder) finishTasks(tasks []task) {
 	}
 	if taskCounts[1] > 0 {
 		f.sweeps.meanHubScanCount = (7*f.sweeps.meanHubScanCount + hubScanCounts[1]/taskCounts[1]) / 8
+	}
+	if taskCounts[0] > 0 {
+		nonHubScanCount := (scanCounts[0] - hubScanCounts[0]) / taskCounts[0]
+		schedule.meanNonHubScanCount = (7*schedule.meanNonHubScanCount + nonHubScanCount) / 8
 	}
 	for class, taskCount := range taskCounts {
 		if taskCount > 0 {

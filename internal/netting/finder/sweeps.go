@@ -106,7 +106,7 @@ func (f *Finder) getScanLimit() int {
 	if f.sweeps.isEnabled {
 		return sweepScanLimit
 	}
-	return firstScanLimit
+	return min(max(firstScanLimit, scanLimitFactor*f.schedule.meanNonHubScanCount), maxFirstScanLimit)
 }
 
 // getSweepIntervalMS is not lengthened during a takeover, whose postings are late already.

@@ -59,6 +59,12 @@ type runningTask struct {
 	isRouted     bool
 	route        Route
 	choices      ledgerChoices
+	// paths holds what the last search has found and no round has used up, the next one last. If
+	// isExhaustive, the task has no other cycle on cycleLedgers.
+	paths        []pairgraph.Path
+	isExhaustive bool
+	// failedChoices are those on which the last of paths has carried nothing.
+	failedChoices ledgerChoices
 }
 
 // taskBatch is the work that the workers of one step share.
@@ -78,6 +84,8 @@ type worker struct {
 	running    []runningTask
 	// pairs is scratch memory.
 	pairs []pairgraph.Pair
+	// paths is the memory of the tasks' paths in one step.
+	paths []pairgraph.Path
 	// The padding keeps the workers from writing to a common cache line.
 	_ [128]byte
 }
@@ -118,6 +126,7 @@ func runOnEach(workers []*worker, run func(*worker)) {
 func (w *worker) runBatch(batch *taskBatch) {
 	// The first routedCount running tasks have a route that is not yet committed.
 	routedCount := 0
+	w.paths = w.paths[:0]
 	for w.takeTasks(batch, batch.roundSize-len(w.running)); len(w.running) > 0; {
 		start := routedCount
 		for index := start; index < len(w.running); index++ {
@@ -168,6 +177,13 @@ func (w *worker) findRoute(current *runningTask) bool {
 	if current.Creditor != compact.None {
 		firstLedgers = f.graph.GetLedgers(current.Pair)
 	}
+	if firstLedgers&current.cycleLedgers != 0 && w.takeListedPath(current) {
+		return true
+	}
+	if current.isExhaustive {
+		current.ledgers &^= current.cycleLedgers
+	}
+	current.paths, current.isExhaustive = nil, false
 	for firstLedgers&current.ledgers != 0 {
 		ledgers := f.getCycleLedgers((firstLedgers & current.ledgers).GetFirst())
 		current.cycleLedgers = ledgers
@@ -179,6 +195,7 @@ func (w *worker) findRoute(current *runningTask) bool {
 		}
 		query := pairgraph.Query{
 			First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: f.getScanLimit(),
+			ListsOtherPaths: true,
 		}
 		// Around hubs, a sweep finds an account's longer cycles for less.
 		query.IsMutualOnly = f.sweeps.isEnabled && !current.isDeferred && current.Creditor == compact.None
@@ -192,11 +209,35 @@ func (w *worker) findRoute(current *runningTask) bool {
 		switch outcome {
 		case graph.OutcomeFound:
 			current.route.Path = w.searcher.Path
+			if start := len(w.paths); w.searcher.IsExhaustive || len(w.searcher.OtherPaths) > 0 {
+				w.paths = append(append(w.paths, w.searcher.OtherPaths...), w.searcher.Path)
+				current.paths, current.isExhaustive = w.paths[start:], w.searcher.IsExhaustive
+				current.failedChoices = ledgerChoices{}
+			}
 			return true
 		case graph.OutcomeLimited:
 			current.outcome = graph.OutcomeLimited
 		}
 		current.ledgers &^= ledgers
+	}
+	return false
+}
+
+// takeListedPath sets the path of a task to the next of its paths that may be fundable, and reports whether there is one.
+func (w *worker) takeListedPath(current *runningTask) bool {
+	for ; len(current.paths) > 0; current.paths = current.paths[:len(current.paths)-1] {
+		path := &current.paths[len(current.paths)-1]
+		if *path != current.route.Path {
+			w.prefetchPath(path)
+			w.prefetcher.Flush()
+		}
+		// A failure is final only if no other worker has removed one of its choices since they were listed.
+		choices, isComplete := w.finder.listChoices(path, current.cycleLedgers)
+		if isComplete && choices != current.failedChoices {
+			current.route.Path = *path
+			return true
+		}
+		current.failedChoices = ledgerChoices{}
 	}
 	return false
 }
@@ -241,6 +282,9 @@ func (w *worker) commitRoutes() {
 		isStarted := hasCapacity && current.isRouted && f.startWidestCycle(&current.route, &current.choices)
 		if !isStarted && current.route.HopCount == 2 {
 			current.skipsLookUp = true
+		}
+		if !isStarted && current.isRouted {
+			current.failedChoices = current.choices
 		}
 		current.roundCount++
 		if !hasCapacity || current.roundCount == maxTaskRoundCount || current.scanCount > maxTaskScanCount {

@@ -25,6 +25,7 @@ func (s *Searcher) testLevel(direction Direction) graph.Outcome {
 				ledgers, _ = s.getOnwardLedgers(direction, member, ledgers)
 			}
 			if member != owner && ledgers != 0 && s.joinTrees(direction, index, member, ledgers) {
+				s.meetingArcNumber = number
 				return graph.OutcomeFound
 			}
 		}
@@ -51,6 +52,7 @@ func (s *Searcher) storeLevel(direction Direction) {
 	own := &s.trees[direction]
 	index, end := own.frontierStart, len(own.visits)
 	own.frontierStart, own.frontierCost, own.depth = end, 0, own.depth+1
+	own.levelStarts[own.depth] = int32(end)
 	limitPosition, _ := own.findLimit(index)
 	for index < end {
 		ledgers, runEnd := s.query.Ledgers, end

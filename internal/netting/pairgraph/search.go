@@ -29,6 +29,8 @@ type Query struct {
 	ScanLimit int
 	// IsMutualOnly ends the search after the cycles of two hops, as if it had reached ScanLimit.
 	IsMutualOnly bool
+	// ListsOtherPaths allows Searcher.OtherPaths.
+	ListsOtherPaths bool
 }
 
 // Path lists the payers of a cycle in payment order.
@@ -66,6 +68,10 @@ func (p *Path) AddPayer(payer int32) {
 type Searcher struct {
 	// Path is the cycle that the last search has found. Its first hop is the query's.
 	Path Path
+	// OtherPaths holds further cycles of that search, which need not be fundable. If IsExhaustive,
+	// the query has no fundable cycle but those and Path.
+	OtherPaths   []Path
+	IsExhaustive bool
 	// ScanCount accumulates the work of all searches, in the unit of Query.ScanLimit.
 	ScanCount int
 
@@ -78,7 +84,10 @@ type Searcher struct {
 	// endLedgers holds the ledgers of the first hop for Forward, and those of the last hop for Backward.
 	endLedgers [2]graph.LedgerSet
 	// hasWalk is set when the trees have met in a closed walk that repeats a participant.
-	hasWalk bool
+	hasWalk             bool
+	isDebtorConstrained bool
+	// meetingArcNumber is that of the arc at which testLevel has found a cycle.
+	meetingArcNumber int
 }
 
 // NewSearcher returns a searcher of g.
@@ -99,6 +108,7 @@ func (s *Searcher) FindCycle(query Query) graph.Outcome {
 		s.members = append(s.members, make([]uint64, missing)...)
 	}
 	s.query, s.scanLimit = query, s.ScanCount+query.ScanLimit
+	s.OtherPaths, s.IsExhaustive = s.OtherPaths[:0], false
 	isAccount := query.First.Creditor == compact.None
 	if isAccount && int(s.graph.arcs[Forward].lines[query.First.Debtor].length) > query.ScanLimit {
 		return graph.OutcomeLimited
@@ -107,6 +117,7 @@ func (s *Searcher) FindCycle(query Query) graph.Outcome {
 	if s.graph.IsConstrained(query.First.Debtor) {
 		constraints = s.graph.GetConstraints(query.First.Debtor)
 	}
+	s.isDebtorConstrained = constraints != Constraints{}
 	ledgers := query.FirstLedgers & query.Ledgers &^ constraints.Blocked
 	outcome := s.searchFrom(ledgers&^constraints.Unfunded, query.Ledgers&^constraints.Blocked)
 	for ledger := range (ledgers & constraints.Unfunded).ListLedgers() {
@@ -162,6 +173,9 @@ func (s *Searcher) growTrees() graph.Outcome {
 			if quick := s.enumeratePaths(firstEnumerationLimit); quick != graph.OutcomeLimited {
 				return quick
 			}
+		}
+		if outcome == graph.OutcomeFound && hopCount == swap.MaxHops && s.query.ListsOtherPaths && s.canListPaths() {
+			s.listOtherPaths(direction)
 		}
 		if outcome != graph.OutcomeNone {
 			return outcome

@@ -84,6 +84,75 @@ func (m *model) findFewestHops(query pairgraph.Query, payers []int32) int {
 	return fewest
 }
 
+// listCycles appends every simple cycle that starts with path, whatever its ledgers.
+func (m *model) listCycles(cycles []pairgraph.Path, path pairgraph.Path) []pairgraph.Path {
+	for next, ledgers := range m.ledgers[path.Payers[path.HopCount-1]] {
+		if ledgers != 0 && int32(next) == path.Payers[0] {
+			cycles = append(cycles, path)
+		} else if ledgers != 0 && path.HopCount < swap.MaxHops && !slices.Contains(path.GetPayers(), int32(next)) {
+			longer := path
+			longer.AddPayer(int32(next))
+			cycles = m.listCycles(cycles, longer)
+		}
+	}
+	return cycles
+}
+
+// newRingModel returns a graph whose cycles all have a multiple of swap.MaxHops hops.
+func newRingModel(random *rand.Rand, constrainedCount int) *model {
+	width := 2 + random.IntN(4)
+	m := newModel(swap.MaxHops*width, true)
+	for range len(m.ledgers) + random.IntN(2*len(m.ledgers)) {
+		debtor := random.IntN(len(m.ledgers))
+		creditor := (debtor + 1 + swap.MaxHops*random.IntN(width)) % len(m.ledgers)
+		m.setLedger(pairgraph.Pair{Debtor: int32(debtor), Creditor: int32(creditor)},
+			graph.Ledger(random.IntN(ledgerCount)), random.IntN(10) > 0)
+	}
+	for range constrainedCount {
+		participant := random.IntN(len(m.ledgers))
+		m.constraints[participant].Unfunded = graph.LedgerSet(random.IntN(1 << ledgerCount))
+		m.graph.SetConstraints(int32(participant), m.constraints[participant])
+	}
+	return m
+}
+
+func TestExhaustiveSearchListsEveryFundableCycle(t *testing.T) {
+	var listedCount, inexhaustiveCount int
+	for seed := range uint64(400) {
+		m := newRingModel(rand.New(rand.NewPCG(seed, 1)), int(seed%3))
+		searcher := pairgraph.NewSearcher(m.graph)
+		for _, pair := range m.graph.CopyPairs() {
+			query := pairgraph.Query{
+				First: pair, FirstLedgers: m.graph.GetLedgers(pair), Ledgers: 15 >> (seed % 7 / 6),
+				ScanLimit: []int{graph.MaxScanLimit, 200}[seed%5/4], ListsOtherPaths: true,
+			}
+			if searcher.FindCycle(query) != graph.OutcomeFound {
+				continue
+			}
+			cycles := m.listCycles(nil, pair.GetMutualPath())
+			for _, path := range searcher.OtherPaths {
+				if !slices.Contains(cycles, path) {
+					t.Fatalf("seed=%d: listed path=%v is no cycle through pair=%v", seed, path, pair)
+				}
+			}
+			if !searcher.IsExhaustive {
+				inexhaustiveCount++
+				continue
+			}
+			listedCount += len(searcher.OtherPaths)
+			for _, path := range cycles {
+				isListed := path == searcher.Path || slices.Contains(searcher.OtherPaths, path)
+				if !isListed && m.isFundable(query, path.GetPayers(), nil) {
+					t.Fatalf("seed=%d: an exhaustive search through pair=%v omits path=%v", seed, pair, path)
+				}
+			}
+		}
+	}
+	if listedCount < 1000 || inexhaustiveCount < 100 {
+		t.Errorf("listed_count=%d, inexhaustive_count=%d, expected at least 1000 and 100", listedCount, inexhaustiveCount)
+	}
+}
+
 func TestSearchAgreesWithBruteForce(t *testing.T) {
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 0))

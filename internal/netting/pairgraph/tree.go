@@ -1,11 +1,13 @@
 package pairgraph
 
 import (
+	"iter"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // visit is a participant that a tree has reached.
@@ -29,6 +31,8 @@ type tree struct {
 	// visits[0] is the query's debtor. The frontier starts at frontierStart, and is depth hops from there.
 	visits               []visit
 	frontierStart, depth int
+	// levelStarts holds the index of the first visit of each depth that storeLevel has added.
+	levelStarts [swap.MaxHops + 1]int32
 	// frontierCost is the cost of expanding the frontier, or 0 if that is not yet known.
 	frontierCost int
 	// arcs holds the neighbors of the expanded visits, and arcEnds the end of each visit's part.
@@ -135,6 +139,35 @@ func (t *tree) getParent(index int) int {
 		return 0
 	}
 	return t.findOwner(int(t.visits[index].arcNumber))
+}
+
+// listParents yields the index of each visit of the previous level that has an arc to the visit at index.
+func (t *tree) listParents(index int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		child, depth := t.visits[index], t.depth
+		if child.arcNumber == compact.None {
+			yield(0)
+			return
+		}
+		for int(t.levelStarts[depth]) > index {
+			depth--
+		}
+		arcs := t.arcs[:t.getArcStart(int(t.levelStarts[depth]))]
+		for number := int(child.arcNumber); number < len(arcs); number++ {
+			if arcs[number] == child.participant && !yield(t.findOwner(number)) {
+				return
+			}
+		}
+	}
+}
+
+// findLastVisit returns the index of the last visit of participant, which is a member of the tree.
+func (t *tree) findLastVisit(participant int32) int {
+	index := len(t.visits) - 1
+	for t.visits[index].participant != participant {
+		index--
+	}
+	return index
 }
 
 // findLimit returns the position in limits of the first visit from index on.
