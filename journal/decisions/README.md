@@ -56,6 +56,7 @@
 - [History layout](history-layout.md)
 - [Plan and bound with the hop limit](hop-limit.md)
 - [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md) (known issue)
+- [A busy heap gets its huge pages back](huge-page-repair.md)
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [One function decides whether two IDs are the same](id-spellings.md) (known issue)
 - [A close follows the day's work](incremental-close.md)

@@ -6,3 +6,12 @@ package heap
 func RequestHugePages() {}
 
 func limitHugePages(uint64) {}
+
+// Collapser restores huge pages on Linux.
+type Collapser struct{}
+
+// NewCollapser returns nil.
+func NewCollapser() *Collapser { return nil }
+
+// CollapseNextRanges does nothing.
+func (*Collapser) CollapseNextRanges() error { return nil }

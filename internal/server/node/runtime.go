@@ -26,7 +26,13 @@ func (e *Environment) startRuntimeTuning() {
 	// This allocates gigabytes of address space, which the pacer must not take for load.
 	requestHugePagesOnce()
 	e.threadScaler = threads.NewScaler(e.file.MaxProcs)
-	pacer := heap.NewPacer()
+	pacer, collapseDue := heap.NewPacer(), make(chan struct{}, 1)
+	if collapser := heap.NewCollapser(); collapser != nil {
+		e.Go("restore huge pages", func(ctx context.Context) error {
+			e.runCollapser(ctx, collapser, collapseDue)
+			return nil
+		})
+	}
 	e.Go("tune the runtime", func(ctx context.Context) error {
 		for {
 			// A sample that follows a late one at once would overstate the rates.
@@ -35,7 +41,24 @@ func (e *Environment) startRuntimeTuning() {
 				return nil
 			}
 			e.threadScaler.Adjust(dueAt)
-			pacer.Adjust()
+			if pacer.Adjust(); pacer.IsHeapLargeAndBusy() {
+				wait.NotifyWaiter(collapseDue)
+			}
 		}
 	})
+}
+
+// runCollapser has a goroutine of its own, because the kernel may first have to compact memory.
+func (e *Environment) runCollapser(ctx context.Context, collapser *heap.Collapser, due <-chan struct{}) {
+	for {
+		select {
+		case <-due:
+			if err := collapser.CollapseNextRanges(); err != nil {
+				e.Logger.Debug("cannot restore huge pages", "error", err)
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
