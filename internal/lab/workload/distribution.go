@@ -42,13 +42,22 @@ func newAliasTable(count int, getWeight func(index int) float64) aliasTable {
 	return table
 }
 
-func (t aliasTable) drawIndex(random *rand.Rand) int32 {
-	position := random.Float64() * float64(len(t))
+func (t aliasTable) drawIndex(random *rand.Rand) int32 { return t.findIndex(t.drawPosition(random)) }
+
+// drawPosition and findIndex are the two halves of drawIndex. Only the second reads the table.
+func (t aliasTable) drawPosition(random *rand.Rand) float64 {
+	return random.Float64() * float64(len(t))
+}
+
+func (t aliasTable) findIndex(position float64) int32 {
 	index := int32(position)
-	if entry := t[index]; position-float64(index) >= float64(entry.threshold) {
-		return entry.alias
+	entry := t[index]
+	// The compiler emits no branch for this form, which could not be predicted.
+	var mask int32
+	if position-float64(index) >= float64(entry.threshold) {
+		mask = 1
 	}
-	return index
+	return index ^ (index^entry.alias)&-mask
 }
 
 func getZipfWeight(rank int, exponent float64) float64 {
@@ -68,12 +77,16 @@ type zipf struct {
 }
 
 func (z *zipf) drawRank(random *rand.Rand, count int, exponent float64) int32 {
+	return z.getTable(count, exponent).drawIndex(random)
+}
+
+func (z *zipf) getTable(count int, exponent float64) aliasTable {
 	if math.Abs(exponent-z.exponent) > zipfExponentTolerance ||
 		math.Abs(float64(count-len(z.table))) > zipfCountTolerance*float64(count) {
 		z.exponent = exponent
 		z.table = newAliasTable(count, func(rank int) float64 { return getZipfWeight(rank, exponent) })
 	}
-	return z.table.drawIndex(random)
+	return z.table
 }
 
 // maxAmountSetBits bounds an amountSet at 32 MiB, which keeps 134 million successive amounts distinct.
@@ -91,6 +104,10 @@ func newAmountSet(expectedCount float64) *amountSet {
 	return &amountSet{words: make([]uint64, 1<<bits.Len64(bitCount)/64)}
 }
 
+func (s *amountSet) getWord(amount int64) *uint64 {
+	return &s.words[uint64(amount)/64&uint64(len(s.words)-1)]
+}
+
 // claimAmount returns an unused amount at or slightly above amount.
 func (s *amountSet) claimAmount(amount int64, random *rand.Rand) int64 {
 	bitCount := int64(len(s.words) * 64)
@@ -100,7 +117,7 @@ func (s *amountSet) claimAmount(amount int64, random *rand.Rand) int64 {
 		s.usedCount = 1
 	}
 	for maxStep := int64(1); ; maxStep = min(2*maxStep, bitCount) {
-		word, mask := &s.words[amount&(bitCount-1)/64], uint64(1)<<(amount%64)
+		word, mask := s.getWord(amount), uint64(1)<<(amount%64)
 		if *word&mask == 0 {
 			*word |= mask
 			return amount

@@ -18,6 +18,9 @@ type Generator struct {
 	parameters Parameters
 	// names holds the traders, then the backlog's lenders, then its borrowers.
 	names []string
+	// traderNames is the concatenation of the traders' names, which each have traderNameBytes.
+	traderNames     string
+	traderNameBytes int
 	// outsiderCount is the number of lenders, and of borrowers.
 	outsiderCount int
 	// market is nil except with ShapeTiered.
@@ -34,6 +37,10 @@ func New(parameters Parameters) (*Generator, error) {
 	generator := &Generator{parameters: parameters}
 	generator.getGrossDebts = sync.OnceValue(generator.sumGrossDebts)
 	generator.addNames("p", parameters.ParticipantCount)
+	generator.traderNames, generator.traderNameBytes = strings.Join(generator.names, ""), len(generator.names[0])
+	for index := range generator.names {
+		generator.names[index] = generator.getName(int32(index))
+	}
 	if parameters.Shape == ShapeTiered {
 		generator.market = newMarket(generator.newSampler(streamMarket))
 	}
@@ -53,6 +60,14 @@ func (g *Generator) addNames(prefix string, count int) {
 	for index := range count {
 		g.names = append(g.names, fmt.Sprintf("%s%0*d", prefix, digitCount, (index+count/2)*prime%count))
 	}
+}
+
+// getName is g.names[index] without a cache miss for a trader.
+func (g *Generator) getName(index int32) string {
+	if start := int(index) * g.traderNameBytes; start < len(g.traderNames) {
+		return g.traderNames[start : start+g.traderNameBytes]
+	}
+	return g.names[index]
 }
 
 // GetParameters returns the parameters of the day.
@@ -80,6 +95,7 @@ func (g *Generator) generateEvents(isSelected func(ledger uint32) bool, maxQueue
 	return func(yield func(dayfile.Event) bool) {
 		changes := newChurn(g.newSampler(streamChanges))
 		sequence := 0
+		var ids idBlock
 		for atMS, debts := range g.scheduleDebts(maxQueuedBlocks) {
 			if len(debts) == 0 {
 				continue
@@ -95,7 +111,7 @@ func (g *Generator) generateEvents(isSelected func(ledger uint32) bool, maxQueue
 				if !isYielded && g.parameters.ChangesPerSecond == 0 {
 					continue
 				}
-				post := g.createPost(formatID(atMS, sequence), posted, atMS)
+				post := g.createPost(ids.createID(atMS, sequence), posted, atMS)
 				changes.observePosting(posted, post)
 				if isYielded && !yield(post) {
 					return
@@ -108,14 +124,35 @@ func (g *Generator) generateEvents(isSelected func(ledger uint32) bool, maxQueue
 func (g *Generator) createPost(id string, posted debt, atMS int64) dayfile.Event {
 	return dayfile.Event{
 		AtMS: atMS, Action: dayfile.ActionPost, ID: id, Ledger: posted.ledger, Amount: posted.amount,
-		Participant: g.names[posted.debtor], Counterparty: g.names[posted.creditor],
+		Participant: g.getName(posted.debtor), Counterparty: g.getName(posted.creditor),
 	}
 }
 
+// maxIDBytes bounds the result of formatID.
+const maxIDBytes = 48
+
 // formatID puts at_ms into the ID, so that measuring latency needs no table of the day's obligations.
 func formatID(atMS int64, sequence int) string {
-	id := strconv.AppendInt(append(make([]byte, 0, 32), 't'), atMS, 10)
-	return string(strconv.AppendInt(append(id, 'n'), int64(sequence), 10))
+	return string(appendID(make([]byte, 0, maxIDBytes), atMS, sequence))
+}
+
+func appendID(buffer []byte, atMS int64, sequence int) []byte {
+	return strconv.AppendInt(append(strconv.AppendInt(append(buffer, 't'), atMS, 10), 'n'), int64(sequence), 10)
+}
+
+// idBlock allocates the IDs of consecutive postings together.
+type idBlock struct{ text strings.Builder }
+
+// createID returns the result of formatID.
+func (b *idBlock) createID(atMS int64, sequence int) string {
+	const blockBytes = 2048
+	if b.text.Cap()-b.text.Len() < maxIDBytes {
+		b.text.Reset()
+		b.text.Grow(blockBytes)
+	}
+	start := b.text.Len()
+	b.text.Write(appendID(make([]byte, 0, maxIDBytes), atMS, sequence))
+	return b.text.String()[start:]
 }
 
 // ParseScheduledMS returns the at_ms of the generated obligation id, which is 0 for the backlog.
@@ -146,8 +183,11 @@ func (g *Generator) createInitialPosts(debts iter.Seq2[int, debt]) iter.Seq[dayf
 func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
 	return func(yield func(int, debt) bool) {
 		draws := g.newSampler(streamBacklog)
+		var drawn []debt
 		for index := range g.parameters.BacklogCount {
-			posted := draws.drawUnmatchedDebt()
+			drawn = draws.appendUnmatchedDebt(drawn[:0])
+			draws.resolveParties(drawn)
+			posted := drawn[0]
 			switch {
 			case g.parameters.MixBacklog:
 				if g.names[posted.debtor] > g.names[posted.creditor] {

@@ -2,7 +2,10 @@ package workload
 
 import (
 	"math"
+	"math/bits"
 	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
 )
 
 // market is the fixed structure of ShapeTiered. The dealers have the lowest
@@ -39,9 +42,18 @@ func (t *tieTable) appendRow(s *sampler, owner int, drawCounterparty func() int3
 	t.cells = append(t.cells, row[:t.rowWidth]...)
 }
 
-func (t *tieTable) drawCounterparty(s *sampler, rowIndex int32) int32 {
-	row := t.cells[int(rowIndex)*t.rowWidth:]
-	return row[1+s.random.Int32N(row[0])]
+func (t *tieTable) getRow(rowIndex int32) []int32 { return t.cells[int(rowIndex)*t.rowWidth:] }
+
+// selectCounterparty reduces the random bits to an index as rand.Rand.Int32N does, without its rejections of 1 in 2^62.
+func (t *tieTable) selectCounterparty(rowIndex int32, randomBits uint64) int32 {
+	row := t.getRow(rowIndex)
+	count := uint64(row[0])
+	index, _ := bits.Mul64(randomBits, count)
+	masked := randomBits & (count - 1)
+	if count&(count-1) == 0 {
+		index = masked
+	}
+	return row[1+index]
 }
 
 // appendDistinct extends members to count distinct participants.
@@ -59,7 +71,7 @@ func newMarket(s *sampler) *market {
 		dealerCount: s.Market.DealerCount, brokerCount: int(s.Market.BrokerShare * float64(s.ParticipantCount)),
 	}
 	drawDealer := func() int32 { return m.drawDealer(s) }
-	drawBroker := func() int32 { return int32(m.dealerCount) + m.drawBrokerRow(s) }
+	drawBroker := func() int32 { return int32(m.dealerCount) + m.getBrokerActivity(s).drawIndex(s.random) }
 	drawSponsor := func() int32 {
 		if s.drawChance(s.Market.DealerSponsorShare) {
 			return drawDealer()
@@ -89,35 +101,74 @@ func (m *market) drawDealer(s *sampler) int32 {
 	return s.drawRankedParticipant(m.dealerCount)
 }
 
-// drawBrokerRow follows a Zipf distribution with half the exponent of the dealers'.
-func (m *market) drawBrokerRow(s *sampler) int32 {
-	return s.brokerActivity.drawRank(s.random, m.brokerCount, s.Skew/2)
+// getBrokerActivity returns a Zipf distribution with half the exponent of the dealers'.
+func (m *market) getBrokerActivity(s *sampler) aliasTable {
+	return s.brokerActivity.getTable(m.brokerCount, s.Skew/2)
 }
 
-// drawParties returns the debtor and the creditor of one posting.
-func (m *market) drawParties(s *sampler) (debtor, creditor int32) {
-	shares, debtorShare := &s.Market, 0.5
+// tieDraw holds the random numbers that select a broker or a client, and one of its ties. Those of many
+// postings are resolved together, so that the cache misses of the tables overlap.
+type tieDraw struct {
+	// position is in the activity table.
+	position, sideDraw float64
+	tieBits            uint64
+	ties               *tieTable
+	// debtIndex is in the argument of resolveTies.
+	debtIndex, row int32
+}
+
+// drawParties returns the debtor and the creditor of one posting between dealers. For any other it adds to s.tieDraws.
+func (m *market) drawParties(s *sampler, debtIndex int) (debtor, creditor int32) {
+	shares, activity, ties := &s.Market, m.clientActivity, &m.sponsors
 	switch kind := s.random.Float64(); {
 	case kind < shares.DealerDealerShare:
 		debtor = m.drawDealer(s)
 		for creditor = debtor; creditor == debtor; {
 			creditor = m.drawDealer(s)
 		}
+		return orderParties(debtor, creditor, s.drawChance(0.5))
 	case kind < shares.DealerDealerShare+shares.BrokerDealerShare:
-		row := m.drawBrokerRow(s)
-		debtor, creditor = int32(m.dealerCount)+row, m.brokerDealers.drawCounterparty(s, row)
+		activity, ties = m.getBrokerActivity(s), &m.brokerDealers
 	case kind < shares.DealerDealerShare+shares.BrokerDealerShare+shares.BrokerBrokerShare:
-		row := m.drawBrokerRow(s)
-		debtor, creditor = int32(m.dealerCount)+row, m.brokerPeers.drawCounterparty(s, row)
-	default:
-		row := m.clientActivity.drawIndex(s.random)
-		debtor, creditor = int32(m.dealerCount+m.brokerCount)+row, m.sponsors.drawCounterparty(s, row)
-		debtorShare = [...]float64{
-			sideEither: 0.5, sideDebtor: shares.UsualSideShare, sideCreditor: 1 - shares.UsualSideShare,
-		}[m.usualSides[row]]
+		activity, ties = m.getBrokerActivity(s), &m.brokerPeers
 	}
-	if !s.drawChance(debtorShare) {
-		return creditor, debtor
+	position, tieBits, sideDraw := activity.drawPosition(s.random), s.random.Uint64(), s.random.Float64()
+	compact.Prefetch(&s.prefetcher, &activity[int32(position)])
+	s.tieDraws = append(s.tieDraws,
+		tieDraw{position: position, tieBits: tieBits, sideDraw: sideDraw, ties: ties, debtIndex: int32(debtIndex)})
+	return 0, 0
+}
+
+func orderParties(first, second int32, isFirstDebtor bool) (debtor, creditor int32) {
+	debtor, creditor = second, first
+	if isFirstDebtor {
+		debtor, creditor = first, second
 	}
 	return debtor, creditor
+}
+
+// resolveTies sets the parties of those of debts that s.tieDraws names, and empties it.
+func (m *market) resolveTies(s *sampler, debts []debt) {
+	s.prefetcher.Flush()
+	for index := range s.tieDraws {
+		draw, activity := &s.tieDraws[index], s.brokerActivity.table
+		if draw.ties == &m.sponsors {
+			activity = m.clientActivity
+		}
+		draw.row = activity.findIndex(draw.position)
+		compact.Prefetch(&s.prefetcher, &draw.ties.getRow(draw.row)[0])
+	}
+	s.prefetcher.Flush()
+	debtorShares := [...]float64{sideEither: 0.5, sideDebtor: s.Market.UsualSideShare, sideCreditor: 1 - s.Market.UsualSideShare}
+	for index := range s.tieDraws {
+		draw := &s.tieDraws[index]
+		owner, usualSide := int32(m.dealerCount)+draw.row, sideEither
+		if draw.ties == &m.sponsors {
+			owner, usualSide = owner+int32(m.brokerCount), m.usualSides[draw.row]
+		}
+		posted := &debts[draw.debtIndex]
+		posted.debtor, posted.creditor = orderParties(
+			owner, draw.ties.selectCounterparty(draw.row, draw.tieBits), draw.sideDraw < debtorShares[usualSide])
+	}
+	s.tieDraws = s.tieDraws[:0]
 }

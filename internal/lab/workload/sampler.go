@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
@@ -15,6 +16,8 @@ const (
 	secondBusyProbability = 0.25
 	// unequalSigma scatters the amounts of an unequal chain by a factor of about 1.6.
 	unequalSigma = 0.5
+	// prefetchCount debts have their memory loaded at once.
+	prefetchCount = 128
 )
 
 // debt is an obligation whose participants are indexes, before it has an ID.
@@ -40,6 +43,9 @@ type sampler struct {
 	activity, brokerActivity, ledgerShare zipf
 	// usedAmounts is nil with ShapeChains, and until the first debt.
 	usedAmounts *amountSet
+	// tieDraws await resolveParties.
+	tieDraws   []tieDraw
+	prefetcher compact.Prefetcher
 }
 
 // Each part of a day has its own stream, so that changing the backlog or the
@@ -143,8 +149,14 @@ func (s *sampler) makeAmountsDistinct(debts []debt) {
 		peak := s.generator.parameters.getExtremeValues(selectLarger)
 		s.usedAmounts = newAmountSet(peak.Rate * (peak.Duration + peak.Spread).Seconds())
 	}
-	for index := range debts {
-		debts[index].amount = s.usedAmounts.claimAmount(debts[index].amount, s.random)
+	for chunk := range slices.Chunk(debts, prefetchCount) {
+		for index := range chunk {
+			compact.Prefetch(&s.prefetcher, s.usedAmounts.getWord(chunk[index].amount))
+		}
+		s.prefetcher.Flush()
+		for index := range chunk {
+			chunk[index].amount = s.usedAmounts.claimAmount(chunk[index].amount, s.random)
+		}
 	}
 }
 
@@ -193,17 +205,28 @@ func (s *sampler) drawAnyParticipant() int32 {
 	return s.random.Int32N(int32(s.ParticipantCount))
 }
 
-func (s *sampler) drawUnmatchedDebt() debt {
+// resolveParties follows calls of appendUnmatchedDebt, and precedes the next advanceTime.
+func (s *sampler) resolveParties(debts []debt) {
+	if len(s.tieDraws) > 0 {
+		s.generator.market.resolveTies(s, debts)
+	}
+}
+
+// appendUnmatchedDebt adds a debt whose parties may be unknown until resolveParties.
+func (s *sampler) appendUnmatchedDebt(debts []debt) []debt {
+	if len(s.tieDraws) == prefetchCount {
+		s.resolveParties(debts)
+	}
 	var pair [2]int32
 	switch s.Shape {
 	case ShapeChains:
 		s.drawParticipants(pair[:])
 	case ShapeTiered:
-		pair[0], pair[1] = s.generator.market.drawParties(s)
+		pair[0], pair[1] = s.generator.market.drawParties(s, len(debts))
 	case ShapeSparse:
 		appendDistinct(pair[:0], len(pair), s.drawAnyParticipant)
 	}
-	return debt{
+	return append(debts, debt{
 		debtor: pair[0], creditor: pair[1], ledger: s.drawLedger(), amount: s.drawAmount(s.MedianAmount, s.AmountSigma),
-	}
+	})
 }

@@ -61,8 +61,9 @@ func (g *Generator) drawSchedule() iter.Seq2[int64, []debt] {
 			}
 			current := getBucket(nowMS)
 			for ; unmatched.nextMS < startsBeforeMS; unmatched.advance(draws.random) {
-				*current = append(*current, draws.drawUnmatchedDebt())
+				*current = draws.appendUnmatchedDebt(*current)
 			}
+			draws.resolveParties(*current)
 			draws.makeAmountsDistinct(*current)
 			if nowMS >= 0 && !yield(nowMS, *current) {
 				return

@@ -1,7 +1,10 @@
 package workload
 
 import (
+	"fmt"
+	"hash/fnv"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -168,5 +171,27 @@ func BenchmarkGenerateAccounts(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/parameters.Rate/parameters.Duration.Seconds(),
 				"ns/posting")
 		})
+	}
+}
+
+// Measurements of different releases compare only while a seed gives the same day.
+func TestSeedGivesTheDayOfEarlierReleases(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skipf("math.Exp rounds differently on GOARCH=%s", runtime.GOARCH)
+	}
+	digests := map[Shape]uint64{ShapeChains: 0xea074f16c432c1c0, ShapeSparse: 0xed3d2f71bc3b996, ShapeTiered: 0xa9a7438cda342814}
+	for shape, expected := range digests {
+		parameters := NewShapeParameters(shape)
+		parameters.Duration, parameters.BacklogCount, parameters.ChangesPerSecond = 2*time.Second, 1000, 30
+		generator, err := New(parameters)
+		if err != nil {
+			t.Fatal(err)
+		}
+		digest := fnv.New64a()
+		fmt.Fprint(digest, slices.Collect(generator.GenerateBacklog()), slices.Collect(generator.GenerateEvents()),
+			slices.Collect(generator.GenerateAccounts()))
+		if digest.Sum64() != expected {
+			t.Errorf("shape=%s has digest=%#x, expected %#x", shape, digest.Sum64(), expected)
+		}
 	}
 }
