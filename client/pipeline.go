@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
@@ -23,6 +24,7 @@ const (
 	pipelineBatchItems = 2000
 	pipelineBatchBytes = 1 << 20
 	encodingBlockBytes = 16 << 10
+	entriesPerBlock    = 32
 	// itemsField is the number of WriteBatchRequest.writes and of SubmitCyclesRequest.submissions.
 	itemsField = field.WriteBatchRequestWrites
 	// itemRetryInterval is how often items with a retryable result are resent, if due.
@@ -92,12 +94,16 @@ type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 	closed bool
 	// spareBytes is the unused capacity of the block that holds the last item's encoding.
 	spareBytes []byte
-	queued     []*pipelineEntry[Result]
+	// spareEntries is the unused part of the block that holds the last entry.
+	spareEntries []pipelineEntry[Result]
+	// added holds the entries that orderAddedLocked has yet to take. Those of queued precede them.
+	added, queued []*pipelineEntry[Result]
 	// delayed holds the entries that wait for the next retry.
 	delayed        []*pipelineEntry[Result]
 	overloadQueues map[uint32]*overloadQueue[Result]
 	// lastEntries holds the last entry without a result, by order key.
-	lastEntries map[uint64]*pipelineEntry[Result]
+	lastEntries compact.Map[*pipelineEntry[Result]]
+	prefetcher  compact.Prefetcher
 	// activeCount is the number of items without a result.
 	activeCount int
 	// idle is closed when activeCount reaches zero, and space, if not nil, when it falls.
@@ -169,7 +175,6 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 		getLedger:      getLedger,
 		getOrderKey:    getOrderKey,
 		httpClient:     c.httpClient,
-		lastEntries:    map[uint64]*pipelineEntry[Result]{},
 		maxInFlight:    cmp.Or(max(options.MaxInFlight, 0), defaultMaxInFlight),
 		overloadQueues: map[uint32]*overloadQueue[Result]{},
 		wakeup:         make(chan struct{}, 1),
@@ -180,7 +185,7 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 	return p
 }
 
-// Send queues item, and blocks only while MaxInFlight items have no result.
+// Send encodes and queues item, and blocks only while MaxInFlight items have no result.
 // Unless Send fails, handle is called exactly once with the item's result.
 // Handlers run one at a time and must not block, nor call Send, Flush or Close.
 func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle func(Result)) error {
@@ -199,15 +204,20 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 	if p.closed {
 		return ErrClosed
 	}
-	entry := &pipelineEntry[Result]{
-		encoded: p.encodeItemLocked(item, size), ledger: p.getLedger(item), handle: handle,
-		orderKey: p.getOrderKey(item),
+	if len(p.spareEntries) == 0 {
+		p.spareEntries = make([]pipelineEntry[Result], entriesPerBlock)
 	}
+	entry := &p.spareEntries[0]
+	p.spareEntries = p.spareEntries[1:]
+	entry.encoded, entry.handle = p.encodeItemLocked(item, size), handle
+	entry.ledger, entry.orderKey = p.getLedger(item), p.getOrderKey(item)
 	p.activeCount++
 	if p.activeCount == 1 {
 		p.idle = make(chan struct{})
 	}
-	p.queueInOrderLocked(entry)
+	if p.added = append(p.added, entry); len(p.added) == 1 {
+		p.wakeSender()
+	}
 	return nil
 }
 
@@ -292,10 +302,14 @@ func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelin
 			return isDue
 		})
 	}
+	p.orderAddedLocked()
 	queued := p.queued
 	p.queued = make([]*pipelineEntry[Result], 0, min(2*len(queued), pipelineBatchItems))
 	if len(p.overloadQueues) > 0 {
 		queued = p.limitEntriesLocked(queued)
+	}
+	if len(entries) == 0 {
+		return queued
 	}
 	return append(entries, queued...)
 }
@@ -303,6 +317,7 @@ func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelin
 // abandonEntries gives every entry that has no result UNAVAILABLE. No stream may be open.
 func (p *Pipeline[Item, Result]) abandonEntries() {
 	p.mutex.Lock()
+	p.orderAddedLocked()
 	entries := p.delayed
 	for _, queue := range p.overloadQueues {
 		entries = slices.Concat(entries, queue.refused, queue.held)
@@ -331,6 +346,8 @@ func (p *Pipeline[Item, Result]) deliverResults(finished []finishedEntry[Result]
 	finished = p.releaseSuccessors(finished)
 	for _, item := range finished {
 		item.entry.handle(item.result)
+		// The entry's block may outlive it.
+		item.entry.handle, item.entry.successor = nil, nil
 	}
 	p.countResults(len(finished))
 }

@@ -3,11 +3,15 @@ package client
 import (
 	"cmp"
 	"hash/maphash"
+	"slices"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// prefetchCount order keys are loaded at once.
+const prefetchCount = 64
 
 // obligationKey identifies the obligation of a write.
 type obligationKey struct {
@@ -59,17 +63,28 @@ func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 	}
 }
 
-// queueInOrderLocked queues entry, or makes it the successor of the last entry with its key.
-func (p *Pipeline[Item, Result]) queueInOrderLocked(entry *pipelineEntry[Result]) {
-	if entry.orderKey != 0 {
-		predecessor := p.lastEntries[entry.orderKey]
-		p.lastEntries[entry.orderKey] = entry
-		if predecessor != nil {
-			predecessor.successor = entry
-			return
+// orderAddedLocked queues each added entry, or makes it the successor of the last entry with its key. It takes many
+// at a time, so that the cache misses of lastEntries overlap, and it precedes every use of lastEntries and queued.
+// Send has woken the sender for these entries.
+func (p *Pipeline[Item, Result]) orderAddedLocked() {
+	for chunk := range slices.Chunk(p.added, prefetchCount) {
+		for _, entry := range chunk {
+			p.lastEntries.Prefetch(&p.prefetcher, entry.orderKey)
+		}
+		p.prefetcher.Flush()
+		for _, entry := range chunk {
+			if entry.orderKey != 0 {
+				last := p.lastEntries.Insert(entry.orderKey)
+				predecessor := *last
+				if *last = entry; predecessor != nil {
+					predecessor.successor = entry
+					continue
+				}
+			}
+			p.queued = append(p.queued, entry)
 		}
 	}
-	p.queueEntryLocked(entry)
+	p.added = slices.Delete(p.added, 0, len(p.added))
 }
 
 // releaseSuccessors queues the successor of each entry that has a verdict. It adds a failure for every
@@ -77,10 +92,18 @@ func (p *Pipeline[Item, Result]) queueInOrderLocked(entry *pipelineEntry[Result]
 func (p *Pipeline[Item, Result]) releaseSuccessors(finished []finishedEntry[Result]) []finishedEntry[Result] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.orderAddedLocked()
 	for index := 0; index < len(finished); index++ {
+		if index%prefetchCount == 0 {
+			for _, item := range finished[index:min(index+prefetchCount, len(finished))] {
+				p.lastEntries.Prefetch(&p.prefetcher, item.entry.orderKey)
+			}
+			p.prefetcher.Flush()
+		}
 		switch entry := finished[index].entry; {
+		case entry.orderKey == 0:
 		case entry.successor == nil:
-			delete(p.lastEntries, entry.orderKey)
+			p.lastEntries.Remove(entry.orderKey)
 		case IsVerdict(finished[index].result.GetError()):
 			p.queueEntryLocked(entry.successor)
 		default:

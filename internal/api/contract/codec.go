@@ -42,6 +42,8 @@ func (BinaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 // Unmarshal decodes data into message.
 func (BinaryCodec) Unmarshal(data []byte, message any) error {
 	switch message := message.(type) {
+	case *pb.WriteBatchResponse:
+		return decodeWriteResults(data, message)
 	case pb.GeneratedMessage:
 		return message.UnmarshalVT(data)
 	case proto.Message:

@@ -276,6 +276,10 @@ func (r *recorder) getSecond(index int) (ended Second) {
 }
 
 func formatStatus(status pb.CycleStatus) string {
+	if status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		// String takes longer than the rest of recording an outcome.
+		return "SETTLED"
+	}
 	return strings.TrimPrefix(status.String(), "CYCLE_STATUS_")
 }
 

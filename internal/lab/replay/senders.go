@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
@@ -39,13 +40,19 @@ func (r *run) startSenders(ctx, scheduleContext context.Context) *senderGroup {
 		sender.queued = make(chan []dayfile.Event, maxQueuedSenderBatches)
 		sender.reusables = make(chan []dayfile.Event, maxQueuedSenderBatches+2)
 		g.group.Go(func() error {
+			var prefetcher compact.Prefetcher
 			for batch := range sender.queued {
 				if err := context.Cause(g.ctx); err != nil {
 					return err
 				}
 				r.recorder.recordLateness(batch[0].AtMS)
-				for _, event := range batch {
-					if err := r.writer.sendEvent(ctx, event); err != nil {
+				for index := range batch {
+					prefetcher.PrefetchString(batch[index].Participant)
+					prefetcher.PrefetchString(batch[index].Counterparty)
+				}
+				prefetcher.Flush()
+				for index := range batch {
+					if err := r.writer.sendEvent(ctx, &batch[index]); err != nil {
 						return err
 					}
 				}

@@ -61,7 +61,7 @@ func (r *run) postBacklog(ctx context.Context) error {
 		if !r.partition.HasLedger(post.Ledger) {
 			continue
 		}
-		if err := r.writer.sendEvent(ctx, post); err != nil {
+		if err := r.writer.sendEvent(ctx, &post); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -33,9 +34,19 @@ type writer struct {
 	requestCount atomic.Int64
 	// unresolved counts each ledger's changes that may yet be sent again.
 	unresolved []sync.WaitGroup
-	// Each ledger's elements belong to its sender. nextSampleMS is the at_ms from which a ledger's next posting is timed.
-	postBlocks   [audit.MaxLedgerCount]postBlock
-	nextSampleMS [audit.MaxLedgerCount]int64
+	posters    [audit.MaxLedgerCount]poster
+}
+
+// poster is the state of one ledger's postings.
+type poster struct {
+	// These belong to the ledger's sender. nextSampleMS is the at_ms from which the next posting is timed.
+	block        postBlock
+	sent         postMessages
+	nextSampleMS int64
+	_            compact.CacheLinePad
+	// answered belongs to the handlers of the ledger's pipeline.
+	answered postMessages
+	_        compact.CacheLinePad
 }
 
 func newWriter(r *run) *writer {
@@ -68,25 +79,33 @@ func (w *writer) sendDeposit(ctx context.Context, account dayfile.Account) error
 }
 
 // sendEvent sends a posting, an amendment, a cancellation, a transfer or a withdrawal.
-func (w *writer) sendEvent(ctx context.Context, event dayfile.Event) error {
-	if event.Action == dayfile.ActionAmend || event.Action == dayfile.ActionCancel {
-		return w.sendChange(ctx, event, 0)
+func (w *writer) sendEvent(ctx context.Context, event *dayfile.Event) error {
+	switch event.Action {
+	case dayfile.ActionPost:
+		return w.sendPost(ctx, event)
+	case dayfile.ActionAmend, dayfile.ActionCancel:
+		return w.sendChange(ctx, *event, 0)
 	}
-	write, ledger, atMS := w.createWrite(event), event.Ledger, event.AtMS
-	if event.Action != dayfile.ActionPost || atMS < w.nextSampleMS[ledger-1] {
-		return w.sendWrite(ctx, ledger, write)
+	return w.sendWrite(ctx, event.Ledger, w.createWrite(*event))
+}
+
+func (w *writer) sendPost(ctx context.Context, event *dayfile.Event) error {
+	ledger, atMS, state := event.Ledger, event.AtMS, &w.posters[event.Ledger-1]
+	post, isTimed := state.block.createPost(event), atMS >= state.nextSampleMS
+	if isTimed {
+		state.nextSampleMS = atMS + postingSampleIntervalMS
 	}
-	w.nextSampleMS[ledger-1] = atMS + postingSampleIntervalMS
-	return w.pipelines[ledger-1].Send(ctx, write, func(result *pb.WriteResult) {
-		w.run.recorder.recordPostingResult(ledger, atMS)
-		w.observeResult(ledger, write, result)
+	return w.pipelines[ledger-1].Send(ctx, state.sent.buildWrite(ledger, post), func(result *pb.WriteResult) {
+		if isTimed {
+			w.run.recorder.recordPostingResult(ledger, atMS)
+		}
+		w.observeResult(ledger, w.posters[ledger-1].answered.buildWrite(ledger, post), result)
 	})
 }
 
+// createWrite takes any write but a posting.
 func (w *writer) createWrite(event dayfile.Event) *pb.Write {
 	switch event.Action {
-	case dayfile.ActionPost:
-		return w.postBlocks[event.Ledger-1].createPost(event)
 	case dayfile.ActionAmend:
 		return &pb.Write{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{
 			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, Amount: event.Amount,
