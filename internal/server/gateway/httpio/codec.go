@@ -50,9 +50,10 @@ func (c BinaryCodec) Unmarshal(data []byte, message any) error {
 			return errTooManyItems
 		}
 	}
-	if request, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
-		// The handler decodes them one at a time, which keeps its message in the cache.
-		AttachEncodedFields(request, bytes.Clone(data))
+	switch message.(type) {
+	case *pb.SubmitCyclesRequest, *pb.WriteBatchRequest:
+		// The handlers decode the items into messages that they reuse.
+		AttachEncodedFields(message.(proto.Message), bytes.Clone(data))
 		return nil
 	}
 	return c.BinaryCodec.Unmarshal(data, message)

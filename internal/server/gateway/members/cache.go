@@ -76,15 +76,30 @@ func (c *Cache) HasRemoval(name string) bool {
 	return c.removals[name] > 0
 }
 
-// PrefetchPosts loads the entries of the parties of the posts among writes, so that their cache misses overlap.
-func (c *Cache) PrefetchPosts(prefetcher *compact.Prefetcher, writes []*pb.Write) {
+// MaxSelectedWrites is the greatest length of the argument of SelectPostsOfMembers.
+const MaxSelectedWrites = 64
+
+// SelectPostsOfMembers sets bit i if writes[i] is a post that names a cached debtor and a cached creditor.
+// The cache misses of the look-ups overlap.
+func (c *Cache) SelectPostsOfMembers(writes []*pb.Write) (selected uint64) {
+	var hashes [MaxSelectedWrites][2]uint64
+	var prefetcher compact.Prefetcher
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, write := range writes {
-		c.hashes.Prefetch(prefetcher, hashName(write.GetPost().GetDebtor()))
-		c.hashes.Prefetch(prefetcher, hashName(write.GetPost().GetCreditor()))
+	for index, write := range writes {
+		if post := write.GetPost(); post.GetDebtor() != "" && post.GetCreditor() != "" {
+			hashes[index] = [2]uint64{hashName(post.Debtor), hashName(post.Creditor)}
+			c.hashes.Prefetch(&prefetcher, hashes[index][0])
+			c.hashes.Prefetch(&prefetcher, hashes[index][1])
+		}
 	}
 	prefetcher.Flush()
+	for index, pair := range hashes[:len(writes)] {
+		if pair[0] != 0 && c.hashes.Find(pair[0]) != nil && c.hashes.Find(pair[1]) != nil {
+			selected |= 1 << index
+		}
+	}
+	return selected
 }
 
 // HasNames reports whether each of names is cached or empty.

@@ -2,15 +2,13 @@ package streams
 
 import (
 	"github.com/cervane/cervane/internal/settlement/wire"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // cycleRenderer turns the records of a shard's event stream into public messages.
 type cycleRenderer struct {
-	renderer wire.Renderer
-	outcome  wire.Outcome
-	fields   []byte
+	outcome wire.Outcome
+	fields  []byte
 }
 
 // renderRecord returns the encoded cycles of a StreamCyclesResponse, which are valid until the next call.
@@ -18,7 +16,7 @@ func (r *cycleRenderer) renderRecord(record []byte) ([]byte, error) {
 	r.fields = r.fields[:0]
 	reader := wire.NewOutcomeReader(record)
 	for reader.ReadOutcome(&r.outcome) {
-		r.fields, _ = pb.AppendField(r.fields, field.StreamCyclesResponseCycles, r.renderer.RenderCycle(&r.outcome))
+		r.fields = wire.AppendCycleField(r.fields, field.StreamCyclesResponseCycles, &r.outcome)
 	}
 	return r.fields, reader.GetError()
 }

@@ -24,62 +24,62 @@ type routedCommand struct {
 	post    wire.Post
 }
 
-// routeWrite authorises and validates write, and returns its ledger command.
-func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
+// routeWrite authorises and validates write, and overwrites routed, which is zero, with its ledger command.
+func (s *Service) routeWrite(client *access.Caller, write *pb.Write, routed *routedCommand) (err *pb.Error) {
 	if err := client.AuthorizeWrite(write); err != nil {
-		return routed, err
+		return err
 	}
 	switch kind := write.GetKind().(type) {
 	case *pb.Write_Post:
-		routed, err = routePost(client, kind.Post)
+		err = routePost(client, kind.Post, routed)
 	case *pb.Write_Amend:
-		routed, err = routeAmendment(client, kind.Amend)
+		*routed, err = routeAmendment(client, kind.Amend)
 	case *pb.Write_Cancel:
-		routed, err = routeCancellation(client, kind.Cancel)
+		*routed, err = routeCancellation(client, kind.Cancel)
 	case *pb.Write_Pay:
-		routed, err = routePayment(client, kind.Pay)
+		*routed, err = routePayment(client, kind.Pay)
 	case *pb.Write_Hold:
-		routed, err = routeHold(client, kind.Hold)
+		*routed, err = routeHold(client, kind.Hold)
 	case *pb.Write_Confirm:
-		routed, err = routeConfirmation(client, kind.Confirm)
+		*routed, err = routeConfirmation(client, kind.Confirm)
 	case *pb.Write_Settings:
-		routed, err = routeSettings(client, kind.Settings)
+		*routed, err = routeSettings(client, kind.Settings)
 	case *pb.Write_PostTrade:
-		routed, err = s.routeTrade(client, kind.PostTrade)
+		*routed, err = s.routeTrade(client, kind.PostTrade)
 	case *pb.Write_CancelTrade:
-		routed, err = s.routeTradeCancellation(client, kind.CancelTrade)
+		*routed, err = s.routeTradeCancellation(client, kind.CancelTrade)
 	case *pb.Write_Transfer:
-		routed, err = routeTransfer(client, kind.Transfer)
+		*routed, err = routeTransfer(client, kind.Transfer)
 	case *pb.Write_Deposit:
-		routed, err = routeFunds(client, kind.Deposit, true)
+		*routed, err = routeFunds(client, kind.Deposit, true)
 	case *pb.Write_Withdraw:
-		routed, err = routeFunds(client, kind.Withdraw, false)
+		*routed, err = routeFunds(client, kind.Withdraw, false)
 	case *pb.Write_RequestWithdrawal:
-		routed, err = routeWithdrawalRequest(client, kind.RequestWithdrawal)
+		*routed, err = routeWithdrawalRequest(client, kind.RequestWithdrawal)
 	case *pb.Write_DecideWithdrawal:
-		routed, err = routeWithdrawalDecision(kind.DecideWithdrawal)
+		*routed, err = routeWithdrawalDecision(kind.DecideWithdrawal)
 	case *pb.Write_DecideApproval:
-		routed, err = routeApprovalDecision(kind.DecideApproval)
+		*routed, err = routeApprovalDecision(kind.DecideApproval)
 	case *pb.Write_SetApprovalThreshold:
-		routed, err = routeThreshold(kind.SetApprovalThreshold)
+		*routed, err = routeThreshold(kind.SetApprovalThreshold)
 	default:
 		err = pb.NewError(apierror.InvalidArgument, "the write has no kind, expected one such as post, amend, cancel or deposit")
 	}
 	if err != nil {
-		return routed, err
+		return err
 	}
 	if err := s.groups.CheckWritable(routed.ledger); err != nil {
-		return routed, err
+		return err
 	}
-	if err := s.markMissingFundsPermission(client, &routed); err != nil {
-		return routed, err
+	if err := s.markMissingFundsPermission(client, routed); err != nil {
+		return err
 	}
 	if routed.minVersion != 0 {
 		if err := s.groups.Ledgers[routed.ledger-1].CheckVersion(routed.minVersion); err != nil {
-			return routed, err
+			return err
 		}
 	}
-	return routed, s.groups.CheckCurrency(routed.ledger, routed.currency)
+	return s.groups.CheckCurrency(routed.ledger, routed.currency)
 }
 
 // markMissingFundsPermission marks a write that would pay an urgent debt, because only the ledger knows which debts are urgent.
@@ -103,27 +103,23 @@ func (s *Service) markMissingFundsPermission(client *access.Caller, routed *rout
 	return nil
 }
 
-func routePost(client *access.Caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
-	post := wire.Post{
-		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount,
-		Attempt: request.Attempt,
-	}
+func routePost(client *access.Caller, request *pb.PostObligationRequest, routed *routedCommand) *pb.Error {
+	post := &routed.post
+	routed.ledger, routed.currency = request.Ledger, request.Currency
+	post.Debtor, post.ID, post.Creditor = request.Debtor, request.Id, request.Creditor
+	post.Amount, post.Attempt = request.Amount, request.Attempt
 	err := client.ResolveOwner("debtor", &post.Debtor)
 	err = apierror.GetFirst(err, lookalike.ValidateNewID("id", post.ID),
 		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
-	post.Attributes = wire.Attributes{
-		Reference: request.Reference, CounterpartyID: request.CounterpartyId,
-		Extension: wire.NewPostedExtension(request.Urgent, request.DeadlineMs),
-	}
+	post.Attributes.Reference, post.Attributes.CounterpartyID = request.Reference, request.CounterpartyId
+	post.Attributes.Extension = wire.NewPostedExtension(request.Urgent, request.DeadlineMs)
 	if err == nil && request.ValueDate != "" {
 		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
 	}
-	err = apierror.GetFirst(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
-	routed := routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}
 	if post.Attributes.Extension != "" {
 		routed.minVersion = machine.VersionObligationExtensions
 	}
-	return routed, err
+	return apierror.GetFirst(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
 }
 
 func routeAmendment(client *access.Caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {

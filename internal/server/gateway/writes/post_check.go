@@ -20,7 +20,8 @@ func (s *Service) CheckObligations(
 	}
 	writes := make([]deferredWrite, postCount)
 	for index, post := range request.Obligations {
-		routed, err := s.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}})
+		var routed routedCommand
+		err := s.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}}, &routed)
 		if err != nil {
 			return nil, apierror.AddItemContext(err, "obligations", index)
 		}

@@ -2,7 +2,7 @@ package writes
 
 import (
 	"context"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,10 +11,10 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/itemstream"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -68,8 +68,11 @@ func (s *Service) PostObligations(
 }
 
 // WriteBatch implements ClearingService.
-func (s *Service) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
-	return s.executeBatch(ctx, "writes", request.Writes)
+func (s *Service) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (response *pb.WriteBatchResponse, err error) {
+	if refusal := useWrites(request, func(writes []*pb.Write) { response, err = s.executeBatch(ctx, "writes", writes) }); refusal != nil {
+		return nil, refusal
+	}
+	return response, err
 }
 
 // WriteStream implements ClearingService.
@@ -79,25 +82,28 @@ func (s *Service) WriteStream(
 	deferredWrites := semaphore.NewWeighted(maxDeferredWrites)
 	start := func(
 		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *itemstream.Queue[*pb.WriteResult],
-	) (int, *pb.Error) {
-		if err := apierror.ValidateBatchSize("writes", len(request.Writes)); err != nil {
-			return 0, err
-		}
-		refusal := apierror.GetFirst(s.quotas.ChargeItems(quota.GetUsage(ctx), len(request.Writes)), gateError)
-		plan := s.newWritePlan(ctx)
-		plan.prepareWrites(request.Writes)
-		for offset, write := range request.Writes {
-			index, err := firstIndex+uint64(offset), refusal
-			if err == nil {
-				err = plan.addWrite(index, write)
+	) (writeCount int, sizeError *pb.Error) {
+		decodeError := useWrites(request, func(writes []*pb.Write) {
+			if sizeError = apierror.ValidateBatchSize("writes", len(writes)); sizeError != nil {
+				return
 			}
-			if err != nil {
-				queue.AddResults(&pb.WriteResult{Index: index, Error: err})
+			refusal := apierror.GetFirst(s.quotas.ChargeItems(quota.GetUsage(ctx), len(writes)), gateError)
+			plan := s.newWritePlan(ctx)
+			plan.setWrites(writes)
+			for offset := range writes {
+				index, err := firstIndex+uint64(offset), refusal
+				if err == nil {
+					err = plan.addWrite(index, offset)
+				}
+				if err != nil {
+					queue.AddResults(&pb.WriteResult{Index: index, Error: err})
+				}
 			}
-		}
-		plan.submitWrites(queue)
-		plan.submitDeferredWrites(ctx, deferredWrites, queue)
-		return len(request.Writes), nil
+			plan.submitWrites(queue)
+			plan.submitDeferredWrites(ctx, deferredWrites, queue)
+			writeCount = len(writes)
+		})
+		return writeCount, apierror.GetFirst(decodeError, sizeError)
 	}
 	return itemstream.ServeStream(ctx, stream, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
 		return &pb.WriteBatchResponse{Results: results}
@@ -106,7 +112,8 @@ func (s *Service) WriteStream(
 
 func (s *Service) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
 	plan := s.newWritePlan(ctx)
-	if err := plan.addWrite(0, write); err != nil {
+	plan.setWrites([]*pb.Write{write})
+	if err := plan.addWrite(0, 0); err != nil {
 		return nil, err
 	}
 	return itemstream.GetOnlyResult(plan.executeWrites(ctx, 1))
@@ -118,9 +125,9 @@ func (s *Service) executeBatch(ctx context.Context, field string, writes []*pb.W
 	if err := s.admitBatch(ctx, field, len(writes)); err != nil {
 		return nil, err
 	}
-	plan.prepareWrites(writes)
-	for index, write := range writes {
-		if err := plan.addWrite(uint64(index), write); err != nil {
+	plan.setWrites(writes)
+	for index := range writes {
+		if err := plan.addWrite(uint64(index), index); err != nil {
 			return nil, apierror.AddItemContext(err, field, index)
 		}
 	}
@@ -144,6 +151,13 @@ type writePlan struct {
 	client  *access.Caller
 	// usage is nil for an operator.
 	usage *quota.Usage
+	// writes is valid until the last call of addWrite.
+	writes []*pb.Write
+	// lookup has the result of members.Cache.SelectPostsOfMembers for writes[start:end].
+	lookup struct {
+		start, end int
+		selected   uint64
+	}
 	// parts is indexed by ledger - 1.
 	parts []writePart
 	// deferred holds the writes that wait for the member registry, or for checkApprovals.
@@ -182,36 +196,50 @@ func (s *Service) newWritePlan(ctx context.Context) *writePlan {
 	return plan
 }
 
-// prepareWrites makes adding the posts among writes cheaper. It changes no result.
-func (p *writePlan) prepareWrites(writes []*pb.Write) {
-	const prefetchBatchSize = 64
-	var prefetcher compact.Prefetcher
-	for batch := range slices.Chunk(writes, prefetchBatchSize) {
-		p.service.members.Cache.PrefetchPosts(&prefetcher, batch)
-		for _, write := range batch {
-			if index := write.GetPost().GetLedger() - 1; index < uint32(len(p.parts)) {
-				p.parts[index].expectedCount++
-			}
+// setWrites precedes addWrite.
+func (p *writePlan) setWrites(writes []*pb.Write) {
+	p.writes = writes
+	for _, write := range writes {
+		if index := write.GetPost().GetLedger() - 1; index < uint32(len(p.parts)) {
+			p.parts[index].expectedCount++
 		}
 	}
 }
 
-func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
-	routed, err := p.service.routeWrite(p.client, write)
+// addWrite adds p.writes[offset], whose result has index. The offsets of its calls ascend.
+func (p *writePlan) addWrite(index uint64, offset int) *pb.Error {
+	var routed routedCommand
+	err := p.service.routeWrite(p.client, p.writes[offset], &routed)
 	if err == nil {
 		err = p.admitChanges()
 	}
 	if err != nil {
 		return err
 	}
-	references := getMemberReferences(p.client, &routed)
-	if (p.isOrdered && len(p.deferred) > 0) || p.needsApprovalCheck(&routed) ||
-		!p.service.members.Cache.HasNames(references[0].Name, references[1].Name) {
-		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
-	} else {
+	mayBeAdded := (!p.isOrdered || len(p.deferred) == 0) && !p.needsApprovalCheck(&routed)
+	if mayBeAdded && len(p.writes) > 1 && p.isPostOfMembers(offset) {
 		p.addCommand(index, &routed)
+		return nil
+	}
+	// A deferred write must not retain its whole request.
+	post := &routed.post
+	post.Debtor, post.ID, post.Creditor = strings.Clone(post.Debtor), strings.Clone(post.ID), strings.Clone(post.Creditor)
+	references := getMemberReferences(p.client, &routed)
+	if mayBeAdded && p.service.members.Cache.HasNames(references[0].Name, references[1].Name) {
+		p.addCommand(index, &routed)
+	} else {
+		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
 	}
 	return nil
+}
+
+// isPostOfMembers reports whether p.writes[offset] is a post that names two cached members.
+func (p *writePlan) isPostOfMembers(offset int) bool {
+	if offset >= p.lookup.end {
+		p.lookup.start, p.lookup.end = offset, min(offset+members.MaxSelectedWrites, len(p.writes))
+		p.lookup.selected = p.service.members.Cache.SelectPostsOfMembers(p.writes[offset:p.lookup.end])
+	}
+	return p.lookup.selected>>(offset-p.lookup.start)&1 != 0
 }
 
 func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
