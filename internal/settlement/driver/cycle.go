@@ -1,41 +1,43 @@
 package driver
 
 import (
+	"unsafe"
+
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// cycle is what the Driver knows about one record. Most answers of a ledger need only its first 64 bytes.
+// cycle is what the Driver knows about one record. Most answers of a ledger need only its first 64 bytes, which are one
+// cache line as long as its size is a multiple of that.
 type cycle struct {
 	// sequence, attempt, allLegs and pairLegs repeat parts of record.
-	sequence uint64
+	sequence  uint64
+	recheckMS int64
 	// taskCount is the number of tasks, of any attempt, that are queued or unanswered.
-	taskCount         int32
+	taskCount int32
+	// refusalMarker is the reason of the markers that ledgers have confirmed, if any.
+	refusalMarker     pb.RefusalReason
 	attempt           uint8
 	allLegs, pairLegs wire.LegSet
-	// refusalMarker is the reason of the markers that ledgers have confirmed, if any.
-	refusalMarker pb.RefusalReason
-	// position is the index in Driver.cycles.
-	position int32
-	attemptProgress
-	recheckMS int64
-	record    coordinator.Record
-	// allocations has those that the ledgers chose for the pair legs. They alias the ledgers' answers.
-	allocations [swap.MaxHops]wire.Allocations
-	// digest is the wire.Submission.ComputeMarkerDigest of a client's cycle, and 0 for a found one.
-	digest uint64
-	// earlierUse is nil unless readEarlierUse needs it.
-	earlierUse *earlierUseQuery
-	// hasEarlierUse is true if a ledger knows the ID from a submission that the shard has lost.
-	hasEarlierUse bool
 	// selfLockingLegs holds the legs that have awaited their payers in any attempt.
 	selfLockingLegs wire.LegSet
 	// lockWindowLegs count toward their keys of Driver.awaitedLockCounts.
 	lockWindowLegs wire.LegSet
+	// hasEarlierUse is true if a ledger knows the ID from a submission that the shard has lost.
+	hasEarlierUse bool
+	attemptProgress
+	// digest is the wire.Submission.ComputeMarkerDigest of a client's cycle, and 0 for a found one.
+	digest uint64
+	// earlierUse is nil unless readEarlierUse needs it.
+	earlierUse *earlierUseQuery
 	// lockWindowKeys is indexed by leg, and is nil until the cycle has entered the windows.
-	lockWindowKeys []uint64
+	lockWindowKeys *[swap.MaxHops]uint64
+	record         coordinator.Record
+	// allocations has the wire.Allocations that the ledgers chose for the pair legs. They alias the ledgers' answers.
+	allocations [swap.MaxHops]string
+	_           [16]byte
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -46,10 +48,12 @@ type attemptProgress struct {
 	awaitsPayer wire.LegSet
 	// requested and answered hold, for each kind of task, the legs that it covers.
 	requested, answered [taskKindCount]wire.LegSet
-	// The deadlines are set on first use.
-	pollDeadline, lockDeadline, overdueDeadline deadline
-	reasons                                     [swap.MaxHops]uint8
-	proposal                                    proposal
+	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
+	expiredLegs wire.LegSet
+	// The deadlines are set on first use. copyDeadline and hasRefusalCopy are those of copyRefusal.
+	pollDeadline, lockDeadline, overdueDeadline, copyDeadline deadline
+	reasons                                                   [swap.MaxHops]uint8
+	proposal                                                  proposal
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.
 	awaitedLedgers wire.LedgerSet
 	// views collects the answers from which an aborted cycle's outcome is derived.
@@ -58,26 +62,29 @@ type attemptProgress struct {
 	unavailableAtDerivation wire.LegSet
 	// hasDerivedRefund is true once the ledgers have proven that an aborted cycle is REFUNDED.
 	hasDerivedRefund bool
-	// hasRefusalCopy and copyDeadline are those of copyRefusal.
-	hasRefusalCopy bool
-	copyDeadline   deadline
-	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
-	expiredLegs wire.LegSet
-	losses      lossEvidence
+	hasRefusalCopy   bool
+	losses           lossEvidence
 }
 
-// deadline is a time that is fixed by the first check.
+// deadline is a time that is fixed by the first check. The zero value has not started.
 type deadline struct {
-	timeMS    int64
-	isStarted bool
+	// offsetMS counts from math.MinInt64.
+	offsetMS uint64
 }
+
+// passedDeadline has started, and precedes every time.
+var passedDeadline = deadline{offsetMS: 1}
+
+func newDeadline(timeMS int64) deadline { return deadline{offsetMS: uint64(timeMS) + 1<<63} }
+
+func (d deadline) isStarted() bool { return d.offsetMS != 0 }
 
 // hasPassed starts a deadline of durationMS if there is none, and reports whether it has passed.
 func (d *deadline) hasPassed(nowMS, durationMS int64) bool {
-	if !d.isStarted {
-		*d = deadline{timeMS: nowMS + durationMS, isStarted: true}
+	if !d.isStarted() {
+		*d = newDeadline(nowMS + durationMS)
 	}
-	return nowMS >= d.timeMS
+	return newDeadline(nowMS).offsetMS >= d.offsetMS
 }
 
 // selectLegs returns the legs whose state is from first to last, in the order of pb.LegState.
@@ -126,7 +133,7 @@ func (c *cycle) observeLeg(status *wire.LegStatus) {
 		}
 	}
 	if len(status.Allocations) > 0 && c.pairLegs&leg != 0 {
-		c.allocations[status.LegIndex] = status.Allocations
+		c.allocations[status.LegIndex] = unsafe.String(&status.Allocations[0], len(status.Allocations))
 	}
 	if status.State == pb.LegRefused && status.Reason == swap.ReasonAbandoned {
 		c.refusalMarker = swap.ReasonAbandoned

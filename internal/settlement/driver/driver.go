@@ -10,7 +10,6 @@ package driver
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,11 +51,12 @@ type Driver struct {
 	links           wire.ByLedger[link]
 	configuredLinks []*link
 
-	// slots is indexed like the Machine's records, and cycles lists those in use.
+	// slots is indexed like the Machine's records. usedSlots lists those in use, and positions has each one's index in it.
 	slots      compact.Table[cycle]
-	cycles     []*cycle
+	usedSlots  []int32
+	positions  compact.Table[int32]
 	byHashlock compact.HashIndex
-	// sweepPosition is the index in cycles at which the next tick continues.
+	// sweepPosition is the index in usedSlots at which the next tick continues.
 	sweepPosition int
 	takeover      takeover
 	// awaitedLockCounts is keyed by the hash of a payer; see enterLockWindows.
@@ -81,6 +81,7 @@ type Driver struct {
 	submissionSequence uint64
 
 	// The remaining fields are memory that calls reuse.
+	command    wire.Command
 	results    wire.ResultReader
 	prefetcher compact.Prefetcher
 }
@@ -114,7 +115,7 @@ func New(config Config, initial coordinator.Changes, standby Standby, nowMS int6
 	d.HandleChanges(initial, nowMS)
 	d.startTakeover()
 	// An ordered attempt would otherwise find its position one commit at a time.
-	for _, inherited := range d.cycles {
+	for inherited := range d.iterateCycles {
 		if inherited.record.Phase == coordinator.PhaseUndecided && !inherited.isOptimistic() {
 			d.requestOnLedgers(inherited, taskQuery, inherited.allLegs)
 		}
@@ -128,9 +129,12 @@ func (d *Driver) HandleChanges(changes coordinator.Changes, nowMS int64) {
 	d.shardClock.observeTime(changes.TimeMS, nowMS)
 	d.committed = changes
 	d.committed.Records = nil
-	for records := range slices.Chunk(changes.Records, prefetchCount) {
-		d.prefetchChanges(records)
-		for index := range records {
+	records := changes.Records
+	for index := -prefetchCount; index < len(records); index++ {
+		if index%prefetchCount == 0 {
+			d.prefetchChanges(getChunk(records, index+prefetchCount))
+		}
+		if index >= 0 {
 			d.handleRecord(&records[index])
 		}
 	}
@@ -147,14 +151,14 @@ func (d *Driver) handleRecord(record *coordinator.Record) {
 		d.removeCycle(tracked)
 		return
 	case tracked.sequence == 0:
-		tracked.position, d.cycles = int32(len(d.cycles)), append(d.cycles, tracked)
+		*d.positions.Extend(record.Slot), d.usedSlots = int32(len(d.usedSlots)), append(d.usedSlots, record.Slot)
 		if !swap.IsFinderID(record.Terms.SubmissionID) {
 			tracked.digest = d.getSubmission(record).ComputeMarkerDigest()
 		}
 		d.beginAttempt(tracked, record)
 	case tracked.attempt != record.Terms.Attempt:
 		d.byHashlock.Remove(hashHashlock(&tracked.record.Terms.Hashlock), record.Slot)
-		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]wire.Allocations{}
+		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]string{}
 		d.beginAttempt(tracked, record)
 	case tracked.record.Phase != record.Phase:
 		tracked.proposal = proposal{}
@@ -173,10 +177,20 @@ func (d *Driver) beginAttempt(tracked *cycle, record *coordinator.Record) {
 
 func (d *Driver) removeCycle(tracked *cycle) {
 	d.byHashlock.Remove(hashHashlock(&tracked.record.Terms.Hashlock), tracked.record.Slot)
-	lastIndex := len(d.cycles) - 1
-	moved := d.cycles[lastIndex]
-	d.cycles[tracked.position], moved.position = moved, tracked.position
-	d.cycles, *tracked = d.cycles[:lastIndex], cycle{}
+	lastIndex, position := len(d.usedSlots)-1, *d.positions.Get(tracked.record.Slot)
+	moved := d.usedSlots[lastIndex]
+	d.usedSlots[position], *d.positions.Get(moved) = moved, position
+	d.usedSlots = d.usedSlots[:lastIndex]
+	*tracked = cycle{}
+}
+
+// iterateCycles yields the cycles in flight.
+func (d *Driver) iterateCycles(yield func(*cycle) bool) {
+	for _, slot := range d.usedSlots {
+		if !yield(d.slots.Get(slot)) {
+			return
+		}
+	}
 }
 
 func hashHashlock(hashlock *wire.Hash) uint64 { return binary.LittleEndian.Uint64(hashlock[:]) }
@@ -234,11 +248,15 @@ func (d *Driver) fireDeadlines(elapsedMS int64) {
 		target.expireCalls(d.nowMS)
 	}
 	d.proposeSettings()
-	if len(d.cycles) <= maxSweptCycles || d.sweepPosition >= len(d.cycles) {
+	if len(d.usedSlots) <= maxSweptCycles || d.sweepPosition >= len(d.usedSlots) {
 		d.sweepPosition = 0
 	}
-	for _, tracked := range d.cycles[d.sweepPosition:min(d.sweepPosition+maxSweptCycles, len(d.cycles))] {
-		if d.nowMS >= tracked.recheckMS {
+	swept := d.usedSlots[d.sweepPosition:min(d.sweepPosition+maxSweptCycles, len(d.usedSlots))]
+	for index, slot := range swept {
+		if index%prefetchCount == 0 {
+			d.prefetchSlots(getChunk(swept, index+prefetchDepth*prefetchCount))
+		}
+		if tracked := d.slots.Get(slot); d.nowMS >= tracked.recheckMS {
 			d.advanceCycle(tracked)
 		}
 	}
@@ -262,7 +280,7 @@ func (d *Driver) proposeSettings() {
 }
 
 // GetCycleCount returns the number of cycles in flight.
-func (d *Driver) GetCycleCount() int { return len(d.cycles) }
+func (d *Driver) GetCycleCount() int { return len(d.usedSlots) }
 
 // Inspect adds to a description of a cycle in flight the states of its legs and
 // the leg that it waits for, as far as the Driver knows them.

@@ -101,7 +101,7 @@ func (l *link) retryCall(call *Call, nowMS int64) {
 	l.observeFailure(call)
 	queue := &l.queues[call.Kind]
 	queue.retried = append(queue.retried, call.tasks...)
-	queue.pause = deadline{timeMS: nowMS + retryDelayMS, isStarted: true}
+	queue.pause = newDeadline(nowMS + retryDelayMS)
 }
 
 func (l *link) expireCalls(nowMS int64) {
@@ -164,9 +164,9 @@ func (d *Driver) applyResults(source *link, tasks []task, response []byte) error
 	}
 	results.Reset(response)
 	source.health.observeTime(results.TimeMS, d.nowMS)
-	for chunk := range slices.Chunk(tasks, prefetchCount) {
-		d.prefetchAnswered(chunk)
-		for _, answered := range chunk {
+	for start := -prefetchDepth * prefetchCount; start < len(tasks); start += prefetchCount {
+		d.prefetchAnswered(tasks, start)
+		for _, answered := range getChunk(tasks, start) {
 			result, legs, _ := results.ReadResult()
 			answered.finish()
 			if answered.isCurrent() {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
@@ -14,7 +15,7 @@ func (d *Driver) enterLockWindows(c *cycle) bool {
 	if c.selfLockingLegs == 0 || c.digest == 0 || c.record.NoWait || c.lockWindowKeys != nil || c.requested[taskReserve] != 0 {
 		return true
 	}
-	keys := make([]uint64, c.record.Terms.HopCount)
+	keys := new([swap.MaxHops]uint64)
 	for legs := c.selfLockingLegs; legs != 0; legs &= legs - 1 {
 		key := compact.HashString(d.getSubmission(&c.record).Legs[legs.GetFirst()].Payer)
 		if d.awaitedLockCounts[key] >= maxAwaitedLocks {

@@ -27,16 +27,16 @@ const (
 // proposal is a decision that has not yet committed. The cycle does nothing
 // else meanwhile, and repeats the same decision if it is lost.
 type proposal struct {
-	kind   proposalKind
-	status pb.CycleStatus
-	reason pb.RefusalReason
+	kind proposalKind
 	// The first of blockingLegs is logged.
 	blockingLegs wire.LegSet
-	retryMS      int64
 	// isWithdrawal qualifies proposalOutcome.
 	isWithdrawal bool
+	status       pb.CycleStatus
+	reason       pb.RefusalReason
+	retryMS      int64
 	// reportedHashlock is nil unless the outcome is that of a superseded attempt.
-	reportedHashlock []byte
+	reportedHashlock *wire.Hash
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -63,8 +63,9 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.Phase == coordinator.PhaseRevealed:
 		update.Settled = append(update.Settled, sequence)
 	default:
-		outcome := &pb.OutcomeDecision{
-			Sequence: sequence, Status: decision.status, Reason: decision.reason, ReportedHashlock: decision.reportedHashlock,
+		outcome := &pb.OutcomeDecision{Sequence: sequence, Status: decision.status, Reason: decision.reason}
+		if decision.reportedHashlock != nil {
+			outcome.ReportedHashlock = decision.reportedHashlock[:]
 		}
 		if decision.isWithdrawal {
 			outcome.RivalDigest = wire.LostCycleDigest
@@ -78,7 +79,7 @@ func (c *cycle) appendAllocations(encoded []byte) []byte {
 	legCount := bits.Len8(uint8(c.record.PairLegs))
 	encoded = append(encoded, byte(legCount))
 	for index := range legCount {
-		encoded = protowire.AppendBytes(encoded, c.allocations[index])
+		encoded = protowire.AppendString(encoded, c.allocations[index])
 	}
 	return encoded
 }

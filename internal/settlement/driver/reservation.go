@@ -91,7 +91,7 @@ func (d *Driver) findAbortCause(c *cycle) proposal {
 	reason := pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	if c.selectLegs(pb.LegQueued, pb.LegQueued) != 0 {
 		reason = reasonContention
-	} else if c.lockDeadline.isStarted && c.awaitsPayer != 0 {
+	} else if c.lockDeadline.isStarted() && c.awaitsPayer != 0 {
 		reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 	}
 	return proposal{kind: proposalAbort, reason: reason, blockingLegs: c.selectBlockingLegs()}

@@ -83,7 +83,7 @@ func (d *Driver) selectRevealLegs(c *cycle) wire.LegSet {
 		return c.allLegs
 	case d.config.IsRevealSerial:
 		return lastLeg
-	case len(d.cycles) <= maxFullRevealCycleCount:
+	case d.GetCycleCount() <= maxFullRevealCycleCount:
 		return c.allLegs
 	}
 	return lastLeg | d.selectCriticalLegs(c)
@@ -178,7 +178,7 @@ func (d *Driver) deriveOutcome(c *cycle) {
 	unavailable := d.selectUnavailableLegs(c)
 	if c.views == nil {
 		// The first queries need not wait, unless an earlier poll has yet to be answered.
-		c.views, c.pollDeadline = map[uint32]swap.LedgerView{}, deadline{timeMS: d.nowMS, isStarted: true}
+		c.views, c.pollDeadline = map[uint32]swap.LedgerView{}, newDeadline(d.nowMS)
 	}
 	// A derivation costs as much as a whole settled cycle, so it awaits every
 	// reachable ledger, and is repeated only after new answers or a change of availability.
@@ -197,7 +197,7 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			decision := proposal{kind: proposalOutcome, status: derived.Status}
 			// A payer may have completed an attempt that the shard had superseded, and then failed to cancel.
 			if hashlock, err := swap.ParseCycleID(derived.CycleId); err == nil && !bytes.Equal(hashlock, c.record.Terms.Hashlock[:]) {
-				decision.reportedHashlock = hashlock
+				decision.reportedHashlock = (*wire.Hash)(hashlock)
 			}
 			d.proposeDecision(c, decision)
 			return
@@ -260,7 +260,7 @@ func (d *Driver) flagIfOverdue(c *cycle, unresolved wire.LegSet) {
 		update := d.getUpdate()
 		update.Overdue = append(update.Overdue,
 			&pb.OverdueDecision{Sequence: c.record.Sequence, AwaitedLedgers: awaited.ListLedgers()})
-		c.overdueDeadline.timeMS = d.nowMS + proposalTimeoutMS
+		c.overdueDeadline = newDeadline(d.nowMS + proposalTimeoutMS)
 	}
 }
 

@@ -26,7 +26,7 @@ func (d *Driver) appendRetainCalls(calls []*Call) []*Call {
 		offsetMS := coordinator.GetCondition(committed.Admission, target.ledger).GetClockOffsetMs()
 		firstTimeoutsMS[target.ledger] = committed.TimeMS + offsetMS + committed.Policy.FirstTimeoutMs/2
 	}
-	for _, tracked := range d.cycles {
+	for tracked := range d.iterateCycles {
 		if terms := &tracked.record.Terms; !tracked.record.HasOutcome() {
 			for _, ledger := range terms.GetLedgers() {
 				firstTimeoutsMS[ledger] = min(firstTimeoutsMS[ledger], terms.FirstTimeoutMS)

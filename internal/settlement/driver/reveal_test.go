@@ -28,7 +28,7 @@ func TestSelectRevealLegs(t *testing.T) {
 		{name: "busy with the last ledger unavailable", cycleCount: busyCount, isLastUnavailable: true, expectedLegs: 0b1111},
 	}
 	for _, testCase := range testCases {
-		d := &Driver{config: Config{IsRevealSerial: testCase.isSerial}, cycles: make([]*cycle, testCase.cycleCount)}
+		d := &Driver{config: Config{IsRevealSerial: testCase.isSerial}, usedSlots: make([]int32, testCase.cycleCount)}
 		for index, delayMS := range delaysMS {
 			d.links[index+1].commitDelayMS = delayMS
 		}

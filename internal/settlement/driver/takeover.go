@@ -43,7 +43,7 @@ type takeover struct {
 
 func (d *Driver) startTakeover() {
 	d.takeover = takeover{startMS: d.nowMS, nextReadMS: d.nowMS}
-	for _, c := range d.cycles {
+	for c := range d.iterateCycles {
 		d.takeover.inherited = append(d.takeover.inherited, task{cycle: c, sequence: c.sequence, attempt: c.attempt})
 	}
 }

@@ -3,7 +3,6 @@ package driver
 import (
 	"bytes"
 	"cmp"
-	"math"
 
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -95,7 +94,10 @@ func (t task) isNeeded() bool {
 // appendCommand adds the command of t to batch.
 func (d *Driver) appendCommand(batch []byte, t task) []byte {
 	record, legIndex := &t.cycle.record, t.legs.GetFirst()
-	command := wire.Command{Terms: record.Terms, LegIndex: uint8(legIndex)}
+	command := &d.command
+	*command = wire.Command{}
+	command.Terms = record.Terms
+	command.LegIndex = uint8(legIndex)
 	switch t.kind {
 	case taskReserve:
 		submission := d.getSubmission(record)
@@ -126,7 +128,7 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 	if t.cycle.digest != 0 && (command.Kind == wire.CommandReserve || command.Kind == wire.CommandCancel) {
 		command.Digest = d.links[record.Terms.Ledgers[legIndex]].attachDigest(t.cycle)
 	}
-	return wire.AppendCommand(batch, &command)
+	return wire.AppendCommand(batch, command)
 }
 
 // getSubmission returns the submission of an undecided record, which is valid until the next call.
@@ -158,7 +160,7 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	}
 	if (t.kind == taskReveal || t.kind == taskClaim) && result.ErrorCode == pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 		// The swap has ended, and only a query reports its legs.
-		c.pollDeadline = deadline{timeMS: math.MinInt64, isStarted: true}
+		c.pollDeadline = passedDeadline
 	}
 	// The ledger found the command itself invalid, so it cannot serve this cycle.
 	if (t.kind == taskReserve || t.kind == taskLock) && len(legs) == 0 {
@@ -170,15 +172,17 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	}
 }
 
-// advanceAfterAnswer skips advanceCycle for a lock or a follow-up claim that succeeded while
-// another is unanswered, which leaves nothing to do. That covers most answers.
+// advanceAfterAnswer skips advanceCycle for a lock or a claim that succeeded while another
+// is unanswered and none is left to request, which leaves nothing to do. That covers most answers.
 func (d *Driver) advanceAfterAnswer(t task) {
 	c := t.cycle
 	c.answered[t.kind] |= t.legs
 	awaited := c.requested[t.kind] &^ c.answered[t.kind]
+	awaitedClaims := c.requested[taskReveal]&^c.answered[taskReveal] | c.requested[taskClaim]&^c.answered[taskClaim]
 	switch {
 	case t.kind == taskReserve && t.legs&^c.observed[pb.LegLocked] == 0 && awaited&c.observed[pb.LegUnknown] != 0:
-	case t.kind == taskClaim && t.legs&^c.observed[pb.LegClaimed] == 0 && awaited&c.observed[pb.LegLocked] != 0:
+	case (t.kind == taskReveal || t.kind == taskClaim) && t.legs&^c.observed[pb.LegClaimed] == 0 &&
+		awaitedClaims&c.observed[pb.LegLocked] != 0 && c.allLegs&^c.observed[pb.LegClaimed]&^awaitedClaims == 0:
 	default:
 		d.advanceCycle(c)
 	}

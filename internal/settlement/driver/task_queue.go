@@ -79,7 +79,11 @@ func (q *taskQueue) removeOutdatedTasks() {
 }
 
 func (d *Driver) addToOpenCall(queue *taskQueue, added task) {
-	queue.openTasks = append(queue.openTasks, added)
+	// A copy of the whole task would wait for every earlier store.
+	queue.openTasks = append(queue.openTasks, task{})
+	stored := &queue.openTasks[len(queue.openTasks)-1]
+	stored.cycle, stored.sequence = added.cycle, added.sequence
+	stored.attempt, stored.kind, stored.legs = added.attempt, added.kind, added.legs
 	queue.unansweredCount++
 	if added.kind == taskQuery {
 		queue.openIDs = append(queue.openIDs, added.cycle.record.Terms.SubmissionID)
