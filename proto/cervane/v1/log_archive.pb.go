@@ -311,9 +311,11 @@ type ArchiveRequest struct {
 	// The leader's last applied entry, also in a probe.
 	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The median of the replicas' wall clocks, without the group's skew and drift. Release 0.5.0 sends 0.
-	MedianTimeNs  int64 `protobuf:"varint,9,opt,name=median_time_ns,json=medianTimeNs,proto3" json:"median_time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MedianTimeNs int64 `protobuf:"varint,9,opt,name=median_time_ns,json=medianTimeNs,proto3" json:"median_time_ns,omitempty"`
+	// The archive may delay its sync for this long, because the group waits for its commit delay anyway. Release 0.5.0 sends 0.
+	MaxSyncDelayNs int64 `protobuf:"varint,10,opt,name=max_sync_delay_ns,json=maxSyncDelayNs,proto3" json:"max_sync_delay_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveRequest) Reset() {
@@ -405,6 +407,13 @@ func (x *ArchiveRequest) GetAppliedIndex() uint64 {
 func (x *ArchiveRequest) GetMedianTimeNs() int64 {
 	if x != nil {
 		return x.MedianTimeNs
+	}
+	return 0
+}
+
+func (x *ArchiveRequest) GetMaxSyncDelayNs() int64 {
+	if x != nil {
+		return x.MaxSyncDelayNs
 	}
 	return 0
 }
@@ -831,7 +840,7 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"archive_id\x18\x03 \x01(\rR\tarchiveId\"}\n" +
 	"\x11ArchiveChainStart\x12/\n" +
 	"\x04base\x18\x01 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04base\x127\n" +
-	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\xa8\x03\n" +
+	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\xd3\x03\n" +
 	"\x0eArchiveRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -843,7 +852,9 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\vlease_token\x18\a \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
 	"leaseToken\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12$\n" +
-	"\x0emedian_time_ns\x18\t \x01(\x03R\fmedianTimeNs\"\xdb\x03\n" +
+	"\x0emedian_time_ns\x18\t \x01(\x03R\fmedianTimeNs\x12)\n" +
+	"\x11max_sync_delay_ns\x18\n" +
+	" \x01(\x03R\x0emaxSyncDelayNs\"\xdb\x03\n" +
 	"\x0fArchiveResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

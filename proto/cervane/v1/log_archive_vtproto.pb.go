@@ -328,6 +328,11 @@ func (m *ArchiveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSyncDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSyncDelayNs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MedianTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MedianTimeNs))
 		i--
@@ -862,6 +867,9 @@ func (m *ArchiveRequest) SizeVT() (n int) {
 	}
 	if m.MedianTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MedianTimeNs))
+	}
+	if m.MaxSyncDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSyncDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1828,6 +1836,25 @@ func (m *ArchiveRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MedianTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSyncDelayNs", wireType)
+			}
+			m.MaxSyncDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSyncDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
