@@ -50,6 +50,8 @@ files with another meaning.
 | Refuse every last row without a line ending | Many programs write such files, and `20.50` cannot be a cut amount. |
 | **Require the total for a file that has the second reading** | Chosen. The error names the row and both ways out. |
 
+`net` and `replay` at first lacked these checks, and planned with a cut amount or balance. They have them now: `TestNetRefusesACutOrShiftedFile`.
+
 ## Still open
 
 Damage without one of those three marks passes, such as the total of several creditors' rows under an ordinary ID.

@@ -41,6 +41,7 @@ and the control totals concern only obligations.csv.`,
 			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
 			loadDay := func(settings config.Settings) (day *replay.Day, err error) {
 				err = fileFlags.LoadFiles(func(readOptions dayfile.ReadOptions) (err error) {
+					readOptions.ChecksDamage = true
 					day, err = replay.LoadDay(arguments[0], settings, readOptions)
 					return err
 				})

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -137,5 +140,36 @@ func TestCheckHalvesABatchThatIsTooLarge(t *testing.T) {
 	}))
 	if checkedCount != 3001 {
 		t.Errorf("checked_count=%d, expected 3001", checkedCount)
+	}
+}
+
+func TestNetRefusesACutOrShiftedFile(t *testing.T) {
+	t.Parallel()
+	const header, whole = "debtor,creditor,amount\n", "a,b,125.00\nb,a,125.00\n"
+	for _, test := range []struct{ obligations, accounts, flag, expectedError string }{
+		{obligations: header + whole},
+		{obligations: header + "a,b,125.00\nb,a,12", expectedError: "may be cut off"},
+		{obligations: header + "a,b,125.00\nb,a,12", flag: "--expect-total=137"},
+		{obligations: header + whole, accounts: "participant,balance\na,12", expectedError: "may be cut off"},
+		{obligations: header + whole, accounts: "participant,balance\na,12.00"},
+		{
+			obligations: "debtor,creditor,reference,amount,counterparty_id\na,b,rent,5.00\na,c,tax,6.00,y\nb,a,Model,12.50,700.00\n",
+			flag:        "--disable-check=cell-count", expectedError: "has an unquoted",
+		},
+	} {
+		directory := t.TempDir()
+		writeInput := func(name, content string) string {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+			return filepath.Join(directory, name)
+		}
+		arguments := []string{"net", writeInput("debts.csv", test.obligations), "--output", directory, cmp.Or(test.flag, "--json")}
+		if test.accounts != "" {
+			arguments = append(arguments, "--accounts", writeInput("balances.csv", test.accounts))
+		}
+		var output strings.Builder
+		exitCode := Run(Extension{}, arguments, nil, &output, &output)
+		if (exitCode == 0) != (test.expectedError == "") || !strings.Contains(output.String(), test.expectedError) {
+			t.Errorf("%+v: exit_code=%d and output=%q", test, exitCode, output.String())
+		}
 	}
 }

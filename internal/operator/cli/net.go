@@ -33,6 +33,7 @@ func newNetCommand() *cobra.Command {
 			heap.RequestHugePages()
 			var report *netplan.Report
 			err = flags.LoadFiles(func(readOptions dayfile.ReadOptions) (err error) {
+				readOptions.ChecksDamage = true
 				options.ReadOptions = readOptions
 				report, err = netplan.Run(command.Context(), options)
 				return err

@@ -11,11 +11,11 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-// Some damage leaves a valid file with other amounts. Only the file's source can tell which reading is right, so an import
-// needs a control total for a file that has both.
+// Some damage leaves a valid file with other amounts. Only the file's source can tell which reading is right, so a file
+// that has both needs a control total.
 
 func (r *Reader) refusesDamage() bool {
-	return r.options.IsImport && len(r.options.ExpectedTotals) == 0 && r.options.IsEnabled(CheckControlTotal)
+	return (r.options.IsImport || r.options.ChecksDamage) && len(r.options.ExpectedTotals) == 0 && r.options.IsEnabled(CheckControlTotal)
 }
 
 func newDamageError(cause string) error {
@@ -31,7 +31,7 @@ func (r *row) checkDamage() {
 		r.rejectColumn(column, newDamageError("the row has no line ending, so the file may be cut off in this cell; add one if it is whole"))
 	}
 	if r.mayBeShifted() {
-		r.rejectColumn("amount", newDamageError(fmt.Sprintf(
+		r.rejectColumn(r.table.schema.numberColumn, newDamageError(fmt.Sprintf(
 			"the next cell %q is the amount if an earlier text has an unquoted %q; quote that text", r.cells[r.table.numberIndex+1], r.table.separator)))
 	}
 }
@@ -48,7 +48,7 @@ func (r *row) findCutColumn() string {
 		}
 		isWhole := false
 		switch column {
-		case "amount":
+		case t.schema.numberColumn:
 			decimalPlaces := t.format.GetDecimalPlaces(r.getLedger())
 			isWhole = decimalPlaces > 0 && decimalPlaces != len("000") && len(lastCell) > decimalPlaces &&
 				strings.LastIndexAny(lastCell, ".,") == len(lastCell)-decimalPlaces-1

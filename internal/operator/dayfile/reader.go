@@ -46,9 +46,10 @@ type ReadOptions struct {
 	// IsOffline makes the columns id and ledger optional. An ID is then "row-N",
 	// and a row's ledger is the first one with its currency.
 	IsOffline bool
-	// IsImport says that the rows are sent to a ledger. The spellings of an ID are then one ID, and a file that may be damaged
-	// needs ExpectedTotals.
+	// IsImport says that the rows are sent to a ledger. The spellings of an ID are then one ID.
 	IsImport bool
+	// ChecksDamage, like IsImport, makes a file that may be damaged need ExpectedTotals. A generated file does without.
+	ChecksDamage bool
 	// HasAttributes fills Obligation.Attributes, and so accepts a value date in the future.
 	HasAttributes bool
 	// Now decides which value dates are in the future, by its date in UTC as on a ledger. The default is the present.
