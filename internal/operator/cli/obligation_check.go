@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
@@ -22,7 +20,7 @@ const (
 	maxCheckBatchSize = client.MaxBatchItems / 4
 	// A ledger makes up to 80 look-ups for each ID between two entries, so a small resolveBatchSize delays its writes less.
 	resolveBatchSize = 500
-	maxResolveCalls  = 4
+	maxResolveCalls  = 8
 	// rateLimitDelay follows the SDK's own retries.
 	rateLimitDelay = 100 * time.Millisecond
 )
@@ -45,34 +43,87 @@ func checkInBatches[Row any](ctx context.Context, rows []Row, check func(batch [
 	return nil
 }
 
-// resolveIDs gives each row the spelling of its ID that its ledger already has, so that the row repeats that debt.
-func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
-	calls, ctx := errgroup.WithContext(j.ctx)
-	calls.SetLimit(maxResolveCalls)
-	var mutex sync.Mutex
+// idResolution gives each row the spelling of its ID that its ledger already has, so that the row repeats that debt.
+type idResolution struct {
+	// batchEnds has a channel for each resolveBatchSize rows, which is closed once they are resolved.
+	batchEnds []chan struct{}
+	// fail ends ctx with the first error as its cause.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+}
+
+// startResolution works on obligations in their order, until the session ends. No two of them may be spellings of one ID
+// unless all are resolved before the first is posted.
+func (j *importJob) startResolution(obligations []dayfile.Obligation) *idResolution {
+	ctx, fail := context.WithCancelCause(j.ctx)
+	resolution, batches := &idResolution{ctx: ctx, fail: fail}, slices.Collect(slices.Chunk(listRowPointers(obligations), resolveBatchSize))
+	for range batches {
+		resolution.batchEnds = append(resolution.batchEnds, make(chan struct{}))
+	}
 	resolveBatch := func(batch []*dayfile.Obligation) error {
 		ids, err := j.lookUpSpellings(ctx, batch)
-		mutex.Lock()
-		defer mutex.Unlock()
 		for index, id := range ids {
 			if row := batch[index]; id != row.ID {
-				j.writtenIDs[row.Row], row.ID = row.ID, id
+				j.writtenIDs.Store(row.Row, row.ID)
+				row.ID = id
 			}
 		}
 		return err
 	}
-	for batch := range slices.Chunk(listRowPointers(obligations), resolveBatchSize) {
-		calls.Go(func() error { return checkInBatches(ctx, batch, resolveBatch) })
+	var startedCount atomic.Int64
+	for range maxResolveCalls {
+		go func() {
+			for index := startedCount.Add(1) - 1; index < int64(len(batches)) && ctx.Err() == nil; index = startedCount.Add(1) - 1 {
+				if err := checkInBatches(ctx, batches[index], resolveBatch); err != nil {
+					resolution.fail(err)
+					return
+				}
+				close(resolution.batchEnds[index])
+			}
+		}()
 	}
-	return calls.Wait()
+	return resolution
+}
+
+// waitForRow returns once the row with index is resolved, and calls onWait each second until then. It must be called for
+// each row in order. r may be nil.
+func (r *idResolution) waitForRow(index int, onWait func()) error {
+	for r != nil && index%resolveBatchSize == 0 {
+		select {
+		case <-r.batchEnds[index/resolveBatchSize]:
+			return nil
+		case <-r.ctx.Done():
+			return context.Cause(r.ctx)
+		case <-time.After(time.Second):
+			onWait()
+		}
+	}
+	return nil
+}
+
+// finishResolution waits for all rowCount rows.
+func (j *importJob) finishResolution(rowCount int) error {
+	for index := range rowCount {
+		if err := j.resolution.waitForRow(index, func() {}); err != nil {
+			return fmt.Errorf("%w; nothing was posted", err)
+		}
+	}
+	j.resolution = nil
+	return nil
+}
+
+// getWrittenID returns the file's spelling of the ID of row, which is resolved.
+func (j *importJob) getWrittenID(row *dayfile.Obligation) string {
+	if written, isReplaced := j.writtenIDs.Load(row.Row); isReplaced {
+		return written.(string)
+	}
+	return row.ID
 }
 
 func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligation) ([]string, error) {
 	request := &pb.PostObligationsRequest{ResolvesIds: true}
 	for _, row := range rows {
-		request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
-			Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
-		})
+		request.Obligations = append(request.Obligations, buildPost(row))
 	}
 	response, err := j.api.CheckObligations(ctx, request)
 	if err == nil && (len(response.ResolvedIds) != len(rows) || slices.Contains(response.ResolvedIds, "")) {
@@ -83,18 +134,17 @@ func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligat
 		err = errors.New("a node of the cluster has an earlier release; repeat the import after its upgrade")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("look up other spellings of the IDs from row %d: %w; nothing was posted", rows[0].Row, err)
+		return nil, fmt.Errorf("look up other spellings of the IDs from row %d: %w", rows[0].Row, err)
 	}
 	return response.ResolvedIds, nil
 }
 
-// hasOtherPadding reports whether resolveIDs has changed the leading zeros of row's ID.
+// hasOtherPadding reports whether the resolution has changed the leading zeros of row's ID.
 func (j *importJob) hasOtherPadding(row *dayfile.Obligation) bool {
-	writtenID, isResolved := j.writtenIDs[row.Row]
-	return isResolved && lookalike.UnwrapFormula(writtenID) != lookalike.UnwrapFormula(row.ID)
+	return lookalike.UnwrapFormula(j.getWrittenID(row)) != lookalike.UnwrapFormula(row.ID)
 }
 
-// separatePaddedIDs follows resolveIDs if dayfile.CheckIDFormat is disabled. It restores the leading zeros of the rows that
+// separatePaddedIDs follows finishResolution if dayfile.CheckIDFormat is disabled. It restores the leading zeros of the rows that
 // this check refuses: those that differ from the debt with their resolved ID, or share that ID with another row.
 func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
 	type debtKey struct {
@@ -113,7 +163,7 @@ func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
 	return j.checkPosts(rows, func(row *dayfile.Obligation, result *pb.WriteResult) {
 		key := debtKey{row.Ledger, row.Debtor, row.ID}
 		if isAssigned[key] || result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
-			row.ID = lookalike.UnwrapFormula(j.writtenIDs[row.Row])
+			row.ID = lookalike.UnwrapFormula(j.getWrittenID(row))
 		} else {
 			isAssigned[key] = true
 		}
@@ -148,6 +198,9 @@ func listRowPointers(obligations []dayfile.Obligation) []*dayfile.Obligation {
 
 // checkAll is the dry run of postAll: the cluster says which rows it would reject, and which it already has.
 func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
+	if err := j.finishResolution(len(obligations)); err != nil {
+		return err
+	}
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
 	err := j.checkPosts(listRowPointers(obligations), func(row *dayfile.Obligation, result *pb.WriteResult) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -118,8 +119,12 @@ type importJob struct {
 	buildWrite func(*dayfile.Obligation) *pb.Write
 	// resubmitsRejected gives a new attempt also to a row that a second operator has rejected.
 	resubmitsRejected bool
-	// writtenIDs holds, by row number, the file's spelling of each ID that resolveIDs has replaced.
-	writtenIDs map[int]string
+	// writtenIDs holds, by row number, the file's spelling of each ID that the resolution has replaced.
+	writtenIDs sync.Map
+	// resolution is nil once every row is resolved. Posts mostly wait for commits, so the first round runs beside it.
+	resolution *idResolution
+	// extendStallTimeout is set while rows are posted.
+	extendStallTimeout func()
 	// attempts holds the second attempt of each row whose first was rejected, by row number.
 	attempts map[int]*pb.PostObligationRequest
 	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
@@ -132,7 +137,7 @@ type importJob struct {
 
 func newImportJob(s *session, buildWrite func(*dayfile.Obligation) *pb.Write) *importJob {
 	return &importJob{
-		session: s, path: s.arguments[0], buildWrite: buildWrite, writtenIDs: map[int]string{},
+		session: s, path: s.arguments[0], buildWrite: buildWrite,
 		summary: importSummary{Totals: map[string]string{}, Errors: []importError{}},
 	}
 }
@@ -174,14 +179,23 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	book, err := reader.LoadObligations(j.path)
 	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
 	if err == nil && j.summary.ErrorCount == 0 {
-		if err = j.resolveIDs(book.Obligations); err == nil && !options.IsEnabled(dayfile.CheckIDFormat) {
-			err = j.separatePaddedIDs(book.Obligations)
-		}
+		err = j.resolveIDs(book.Obligations, options.IsEnabled(dayfile.CheckIDFormat))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return j.summarizeBook(book), nil
+}
+
+// resolveIDs returns before the rows are resolved if mergesSpellings, because no row then depends on another.
+func (j *importJob) resolveIDs(obligations []dayfile.Obligation, mergesSpellings bool) error {
+	if j.resolution = j.startResolution(obligations); mergesSpellings {
+		return nil
+	}
+	if err := j.finishResolution(len(obligations)); err != nil {
+		return err
+	}
+	return j.separatePaddedIDs(obligations)
 }
 
 // summarizeBook returns the rows of book, or nil if the file has an invalid one.
@@ -208,6 +222,7 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 		cancel(fmt.Errorf("no row was answered for %s", importStallTimeout))
 	})
 	defer stall.Stop()
+	j.extendStallTimeout = func() { stall.Reset(importStallTimeout) }
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
 
@@ -216,9 +231,10 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	for len(unanswered) > 0 {
 		var err error
 		unanswered, err = j.postRound(ctx, unanswered, cancel, func() {
-			stall.Reset(importStallTimeout)
+			j.extendStallTimeout()
 			_ = bar.Set(j.summary.countFinishedRows()) // A failure to draw does not concern the import.
 		})
+		j.resolution = nil
 		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			if j.lastRetryCause != nil {
 				err = fmt.Errorf("%w; %w", j.lastRetryCause, err)
@@ -247,7 +263,12 @@ func (j *importJob) postRound(
 	attempts := maps.Clone(j.attempts)
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
-	for _, row := range rows {
+	for index, row := range rows {
+		// A rate limit may delay the look-ups for longer than importStallTimeout.
+		if lookupError := j.resolution.waitForRow(index, j.extendStallTimeout); lookupError != nil {
+			err = cmp.Or(writer.Flush(ctx), lookupError)
+			return
+		}
 		write := j.buildWrite(row)
 		if attempt := attempts[row.Row]; attempt != nil {
 			write.Kind = &pb.Write_Post{Post: attempt}
@@ -326,7 +347,7 @@ func isRejectedApproval(rejection *pb.Error) bool {
 }
 
 func (j *importJob) addRejection(row *dayfile.Obligation, rejection *pb.Error) {
-	cause, writtenID := error(rejection), cmp.Or(j.writtenIDs[row.Row], row.ID)
+	cause, writtenID := error(rejection), j.getWrittenID(row)
 	if isRejectedApproval(rejection) {
 		cause = fmt.Errorf("%w; its approval was refused, and only --resubmit-rejected asks for it again", rejection)
 	} else if j.hasOtherPadding(row) && rejection.Code == pb.ErrorCode_ERROR_CODE_ID_CONFLICT {

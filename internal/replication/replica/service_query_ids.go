@@ -15,3 +15,8 @@ func (r *boundedReader) GetRecord(stream machine.Stream, cursor uint64) ([]byte,
 	}
 	return r.history.GetRecord(stream, cursor)
 }
+
+// ScreenIDs implements machine.IDScreener.
+func (r *boundedReader) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
+	machine.ScreenIDs(r.history, keys, mayBeUsed)
+}

@@ -58,3 +58,24 @@ func TestQueryResolvesTheSpellingOfEveryKindOfDebt(t *testing.T) {
 		t.Errorf("resolved_ids=%q, expected %q", actual, expected)
 	}
 }
+
+func TestQueryPrefersTheSpellingWithEqualFields(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	query, expected := &pb.PostsQuery{ResolvesIds: true}, []string{"001", "002", "003", "4"}
+	for index, id := range expected {
+		number := strings.TrimLeft(id, "0")
+		equal := &pb.PostCommand{Debtor: "alice", Id: "00" + number, Creditor: "bob", Amount: 5}
+		if index == 2 {
+			equal.ValueDate = 60_000
+		}
+		f.requireAccepted(equal)
+		f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "0" + number, Creditor: "bob", Amount: 6})
+		query.Posts = append(query.Posts, &pb.PostCommand{Debtor: "alice", Id: number, Creditor: "bob", Amount: 5, ValueDate: equal.ValueDate})
+	}
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "002"})
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "4", Creditor: "bob", Amount: 7})
+	if actual := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}).ResolvedIds; !slices.Equal(actual, expected) {
+		t.Errorf("resolved_ids=%q, expected %q", actual, expected)
+	}
+}

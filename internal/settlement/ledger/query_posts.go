@@ -11,6 +11,9 @@ import (
 // checkPosts gives each post the result that a new attempt of it would have now. It checks each one by itself.
 // An otherwise valid attempt whose approval was rejected gets that rejection.
 func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) historyStep {
+	if query.ResolvesIds {
+		return l.resolveIDs(query, result)
+	}
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
 	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
 	var unopenedIndexes []int
@@ -31,17 +34,8 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		}
 	}
 	ledgerID, lookup := l.config.ID, l.captureDeferred()
-	if query.ResolvesIds {
-		result.ResolvedIds = l.findOpenSpellings(query.Posts)
-	}
 	return func(history machine.HistoryReader) error {
 		defer lookup.ReleaseView()
-		for index, openID := range result.ResolvedIds {
-			var err error
-			if result.ResolvedIds[index], err = resolveSpelling(history, lookup, query.Posts[index], openID); err != nil {
-				return err
-			}
-		}
 		for _, index := range unopenedIndexes {
 			post := wire.ConvertPost(query.Posts[index])
 			key := debts.ComputeKey(post.Debtor, post.ID)
@@ -65,7 +59,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 				if repeated := repeatRejectedPost(ledgerID, &post, record); repeated.GetDuplicate() {
 					result.PostResults[index].Error = repeated.Error
 				}
-			case record.Digest == debts.ComputeDigest(post.Creditor, post.Amount, post.Attributes):
+			case record.Digest == computePostDigest(&post):
 				result.PostResults[index] = &pb.LedgerResult{Duplicate: true, ObligationState: state}
 			default:
 				result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,

@@ -3,6 +3,8 @@ package lookalike
 import (
 	"cmp"
 	"strings"
+
+	"github.com/cervane/cervane/internal/base/compact"
 )
 
 // An import takes two IDs for the same if a spreadsheet can turn one into the other without losing a significant digit: they
@@ -10,6 +12,8 @@ import (
 
 // maxPaddedIDDigits exceeds the length of a bank's reference.
 const maxPaddedIDDigits = 40
+
+var zeros = strings.Repeat("0", maxPaddedIDDigits)
 
 // UnwrapFormula returns the text that a spreadsheet shows for id.
 func UnwrapFormula(id string) string {
@@ -51,23 +55,44 @@ func FindPadding(id string, isUsed func(spelling string) bool) (_ string, isFoun
 	return id, false
 }
 
-// FindSpelling returns the first spelling of id for which isUsed is true, or else the one under which to store it.
-func FindSpelling(id string, isUsed func(spelling string) bool) (_ string, isFound bool) {
-	if isUsed(id) {
-		return id, true
-	}
-	text := UnwrapFormula(id)
-	var found string
-	isUsedInAnyForm := func(plain string) bool {
-		for _, found = range []string{plain, `="` + plain + `"`} {
-			if found != id && isUsed(found) {
-				return true
+// SpellingLister lists spellings without allocating for each. The zero value is ready.
+type SpellingLister struct {
+	text      []byte
+	spellings []string
+}
+
+// ListSpellings returns id, and then its other spellings in the order of FindPadding, each as text and as a formula.
+// A ledger's rules depend on that order. The result and its strings are valid until the next call.
+func (l *SpellingLister) ListSpellings(id string) []string {
+	l.text, l.spellings = l.text[:0], append(l.spellings[:0], id)
+	addForms := func(zeroCount int, digits string) {
+		start := len(l.text)
+		l.text = append(append(append(append(l.text, `="`...), zeros[:zeroCount]...), digits...), '"')
+		formula := compact.AliasString(l.text[start:])
+		for _, spelling := range [...]string{UnwrapFormula(formula), formula} {
+			if spelling != id {
+				l.spellings = append(l.spellings, spelling)
 			}
 		}
-		return false
 	}
-	if _, isFound := FindPadding(text, isUsedInAnyForm); isFound || !isNumber(text) && isUsedInAnyForm(text) {
-		return found, true
+	text := UnwrapFormula(id)
+	if addForms(0, text); isNumber(text) {
+		number := GetShortestSpelling(text)
+		for length := len(number); length <= maxPaddedIDDigits; length++ {
+			if length != len(text) {
+				addForms(length-len(number), number)
+			}
+		}
 	}
-	return text, false
+	return l.spellings
+}
+
+// FindSpelling returns the first spelling of id for which isUsed is true, or else the one under which to store it.
+func FindSpelling(id string, isUsed func(spelling string) bool) (_ string, isFound bool) {
+	for _, spelling := range new(SpellingLister).ListSpellings(id) {
+		if isUsed(spelling) {
+			return spelling, true
+		}
+	}
+	return UnwrapFormula(id), false
 }

@@ -284,7 +284,7 @@ func (x *PostObligationRequest) GetDeadlineMs() int64 {
 type PostObligationsRequest struct {
 	state       protoimpl.MessageState   `protogen:"open.v1"`
 	Obligations []*PostObligationRequest `protobuf:"bytes,1,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	// Only for CheckObligations: also return resolved_ids.
+	// Only for CheckObligations: return resolved_ids instead of results.
 	ResolvesIds   bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -34,6 +34,11 @@ func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
 	}
 }
 
+// ScreenIDs implements machine.IDScreener.
+func (r Reader) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
+	r.history.ScreenIDs(keys, mayBeUsed)
+}
+
 // screenMemtables sets mayBeUsed from the memtables, and returns the runs that hold every other ID.
 func (h *History) screenMemtables(keys []machine.IDKey, mayBeUsed []bool, prefetcher *compact.Prefetcher) []*idRun {
 	h.mutex.RLock()

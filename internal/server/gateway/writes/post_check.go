@@ -47,7 +47,7 @@ func (s *Service) CheckObligations(
 	}
 	response := &pb.WriteBatchResponse{Results: results}
 	if request.ResolvesIds {
-		response.ResolvedIds = make([]string, postCount)
+		response.Results, response.ResolvedIds = nil, make([]string, postCount)
 	}
 	errors := concurrent.MapItems(s.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		query := &queries[ledger.Number-1]
