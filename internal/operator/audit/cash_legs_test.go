@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // addMatchedTrade funds and reports a trade in two slices: p0 pays 100 on ledger 1, and p1 pays 80 on ledger 2.
@@ -177,28 +175,6 @@ func TestListedTradeWithPendingSlicesNeedsALeg(t *testing.T) {
 	}
 }
 
-// An account's event does not tell whether its provider_limit was set again, which starts the provided sum anew.
-func TestKnownIssueAuditFindsExcessOverProviderLimitAfterAnAccountEvent(t *testing.T) {
-	t.Parallel()
-	const requester, provider = pb.MoveRole_MOVE_ROLE_REQUESTER, pb.MoveRole_MOVE_ROLE_PROVIDER
-	h := newTestHistory()
-	h.addTransfer(1, "deposit", issuer, "p0", 1000)
-	h.addTransfer(2, "deposit", issuer, "p1", 1000)
-	for index := range int64(2) {
-		// The second update changes only the reserve.
-		h.addSettings("p0", &pb.AccountSettings{ProviderLimit: new(int64(100)), CashReserve: &index})
-		h.settleCashLegs(fmt.Sprint("move-", index), []*pb.Leg{
-			swap.NewCashLeg(1, "p0", "p1", 100, &pb.LegPurpose{PayerRole: provider, PayeeRole: requester}),
-			swap.NewCashLeg(2, "p1", "p0", 100, &pb.LegPurpose{PayerRole: requester, PayeeRole: requester}),
-		}, claimed, claimed)
-	}
-	var err error
-	if h.runAudit(false).Passed {
-		err = errors.New("the audit has passed with provided=200 and provider_limit=100")
-	}
-	knownissue.ExpectFailure(t, "has passed", err)
-}
-
 func TestClosedTradeMustNotOpenAgain(t *testing.T) {
 	t.Parallel()
 	h, useOneSlice := newTestHistory(), func(trade *pb.Trade) { trade.SliceCount = 1 }
@@ -257,7 +233,14 @@ func TestProviderStaysWithinItsLimit(t *testing.T) {
 	}
 	pay := func(amount int64) step { return move("p0", "p1", amount, claimed) }
 	setLimit := func(limit int64) step {
-		return func(h *testHistory, _ string) { h.addSettings("p0", &pb.AccountSettings{ProviderLimit: &limit}) }
+		return func(h *testHistory, _ string) {
+			account := proto.CloneOf(h.ledgers[1].getAccount("p0"))
+			account.Settings, account.IsProviderLimitSet = &pb.AccountSettings{ProviderLimit: &limit}, true
+			h.addBatch(1, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: account}})
+		}
+	}
+	changeReserve := func(h *testHistory, _ string) {
+		h.addSettings("p0", &pb.AccountSettings{ProviderLimit: new(int64(100)), CashReserve: new(int64(1))})
 	}
 	for name, testCase := range map[string]struct {
 		steps         []step
@@ -269,7 +252,8 @@ func TestProviderStaysWithinItsLimit(t *testing.T) {
 		"after a receipt":            {[]step{move("p1", "p0", 30, claimed), pay(130)}, ""},
 		"after a refunded receipt":   {[]step{move("p1", "p0", 30, refunded), pay(101)}, "debt"},
 		"after the same limit":       {[]step{pay(100), setLimit(100), pay(100)}, ""},
-		"receipt before an event":    {[]step{move("p1", "p0", 30, claimed), setLimit(100), pay(130)}, ""},
+		"receipt before an event":    {[]step{move("p1", "p0", 30, claimed), changeReserve, pay(130)}, ""},
+		"excess after an event":      {[]step{pay(100), changeReserve, pay(100)}, "debt"},
 		"receipt before a new limit": {[]step{move("p1", "p0", 30, claimed), setLimit(50), pay(51)}, "debt"},
 	} {
 		h := newTestHistory()

@@ -18,10 +18,10 @@ func (l *ledgerAudit) observeSettings(reported *pb.Account) {
 		return
 	}
 	state, hasSettings := l.settings[key]
-	if isNewLimit := settings.GetProviderLimit() != state.providerLimit; isNewLimit && (hasSettings || !l.isTruncated()) {
+	if isNewLimit := settings.GetProviderLimit() != state.providerLimit; reported.IsProviderLimitSet || isNewLimit && (hasSettings || !l.isTruncated()) {
 		state.provided, state.isProvidedKnown = 0, true
-	} else {
-		// An event does not tell whether the same limit was set again, which also starts the sum anew.
+	} else if !l.followsVersion8() {
+		// An earlier event does not tell whether the same limit was set again, which also starts the sum anew.
 		state.provided = min(state.provided, 0)
 	}
 	state.cashReserve, state.providerLimit = settings.GetCashReserve(), settings.GetProviderLimit()
@@ -101,8 +101,8 @@ func (l *ledgerAudit) checkIntradayPayment(state obligation, reported *pb.Obliga
 	l.addViolation(checkDebt, "id=%q of debtor=%q has an intraday payment, but %s", reported.Id, reported.Debtor, problem)
 }
 
-// followsVersion8 reports whether the current entry ranks urgent debts first, records every missed deadline, and keeps
-// the value date of a disputed debt.
+// followsVersion8 reports whether the current entry ranks urgent debts first, records every missed deadline and each
+// setting of a provider's limit, and keeps the value date of a disputed debt.
 func (l *ledgerAudit) followsVersion8() bool { return l.cursor >= l.firstVersion8Cursor.Load() }
 
 // checkDeadlineRecorded takes the state of an obligation before a payment or another change.

@@ -291,6 +291,8 @@ const (
 const (
 	// VersionProviderHolds: a ledger applies pb.HoldProviderCommand.
 	VersionProviderHolds = 8
+	// VersionProviderLimitEvents: an account's event says whether its provider_limit was set.
+	VersionProviderLimitEvents = 8
 	// VersionLeaseRelease: a ledger reads pb.JobLease.releases.
 	VersionLeaseRelease = 8
 	// VersionTradeConfirmations: a trade's claimed slices stay pending until pb.ConfirmTradeCommand.
@@ -338,6 +340,8 @@ const (
 	VersionFirstDeposits = 8
 	// VersionWithdrawalAddresses: only the addresses of withdrawals count against a backed ledger's limit of addresses.
 	VersionWithdrawalAddresses = 8
+	// VersionVaultFences: a ledger applies pb.LedgerCommand.fence_vault.
+	VersionVaultFences = 8
 )
 
 // Outcomes and events.

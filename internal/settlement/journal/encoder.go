@@ -106,7 +106,8 @@ func (e *Encoder) AddAccount(account *Account) {
 		flat.SelectFlag(account.SelfLocking, flagSelfLocking)|flat.SelectFlag(account.Suspended, flagSuspended)|
 			flat.SelectFlag(account.HasLockRecord, flagLockRecord)|
 			flat.SelectFlag(account.Unresponsive, flagUnresponsive)|
-			flat.SelectFlag(account.IsResumed, flagResumed)|flat.SelectFlag(account.Settings != "", flagSettings))
+			flat.SelectFlag(account.IsResumed, flagResumed)|flat.SelectFlag(account.Settings != "", flagSettings)|
+			flat.SelectFlag(account.IsProviderLimitSet, flagProviderLimitSet))
 	buffer = appendUint(appendUint(buffer, account.Balance), account.Reserved)
 	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
 	if account.Settings != "" {

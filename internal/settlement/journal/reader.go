@@ -157,7 +157,7 @@ func (r *Reader) DecodeAccount(account *Account) {
 		Number: r.Payer, Balance: d.ReadInt(), Reserved: d.ReadInt(), Escrowed: d.ReadInt(),
 		EscrowCap: d.ReadInt(), SelfLocking: flags&flagSelfLocking != 0, Suspended: flags&flagSuspended != 0,
 		HasLockRecord: flags&flagLockRecord != 0, Unresponsive: flags&flagUnresponsive != 0,
-		IsResumed: flags&flagResumed != 0,
+		IsResumed: flags&flagResumed != 0, IsProviderLimitSet: flags&flagProviderLimitSet != 0,
 	}
 	if flags&flagSettings != 0 {
 		account.Settings = d.ReadString()

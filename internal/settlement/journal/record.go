@@ -159,6 +159,8 @@ type Account struct {
 	EarlierMisses swap.EarlierMisses
 	// IsResumed marks the record of an operator's resumption, which also ends the back-offs that only finders know.
 	IsResumed bool
+	// IsProviderLimitSet occurs only in an event.
+	IsProviderLimitSet bool
 	// Settings is the encoded pb.AccountSettings.
 	Settings string
 }
@@ -211,6 +213,7 @@ const (
 	flagUnresponsive
 	flagResumed
 	flagSettings
+	flagProviderLimitSet
 
 	actionMask, flagChangeExtra = 0x7f, 1 << 7
 )

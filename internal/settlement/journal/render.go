@@ -194,6 +194,7 @@ func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {
 	buffer = appendBoolField(buffer, field.AccountSuspended, account.Suspended)
 	buffer = appendIntField(buffer, field.AccountEscrowCap, account.EscrowCap)
 	buffer = appendStringField(buffer, field.AccountSettings, account.Settings)
+	buffer = appendBoolField(buffer, field.AccountIsProviderLimitSet, account.IsProviderLimitSet)
 	if !account.HasLockRecord {
 		return buffer
 	}

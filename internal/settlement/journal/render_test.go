@@ -61,7 +61,7 @@ func encodeFullBatch() []byte {
 	})
 	encoder.AddAccount(&Account{
 		Balance: 1, Reserved: 1, Escrowed: 1, EscrowCap: 1, SelfLocking: true, Suspended: true, HasLockRecord: true,
-		Unresponsive: true, MissCount: 1, MissedAtMS: 1,
+		Unresponsive: true, IsProviderLimitSet: true, MissCount: 1, MissedAtMS: 1,
 		Settings: string(pb.Encode(&pb.AccountSettings{
 			IntradayPayments: new(true), CashReserve: new(int64(1)), ProviderLimit: new(int64(1)),
 			AutomaticMoves: new(pb.AutomaticMoves_AUTOMATIC_MOVES_ALWAYS),

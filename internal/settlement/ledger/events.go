@@ -18,7 +18,11 @@ func (l *Ledger) emitAccountOpened(number int32) {
 func (l *Ledger) emitAccount(number int32, isResumed bool) {
 	described := l.accounts.BuildJournalAccount(number)
 	described.IsResumed = isResumed
-	l.records.addCall(func(writer *journal.Writer) { writer.AddAccount(&described) })
+	l.emitDescribedAccount(&described)
+}
+
+func (l *Ledger) emitDescribedAccount(described *journal.Account) {
+	l.records.addCall(func(writer *journal.Writer) { writer.AddAccount(described) })
 }
 
 func (l *Ledger) emitPaused() {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,6 +23,8 @@ func (l *Ledger) updateSettings(command *pb.UpdateSettingsCommand) *pb.LedgerRes
 	l.noteChangedSettings(number, previous)
 	l.noteMoveSettings(number, previous, command.Settings)
 	l.scheduleRecheck(number)
-	l.emitAccount(number, false)
+	described := l.accounts.BuildJournalAccount(number)
+	described.IsProviderLimitSet = command.Settings.ProviderLimit != nil && l.version >= machine.VersionProviderLimitEvents
+	l.emitDescribedAccount(&described)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}
 }

@@ -7,7 +7,8 @@
 - [The audit failed an outcome that a gateway had given in time](audit-fails-timely-outcome.md)
 - [After the upgrade, the audit failed a correct history of release 0.5.0](audit-fails-version-7.md)
 - [The audit failed an outcome that a ledger's outage explained](audit-ignores-late-answer.md)
-- [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md) (known issue)
+- [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md)
+- [The audit missed an excess over a provider's limit](audit-misses-provider-excess.md)
 - [While a ledger was down, the audit passed without an open day's older history](audit-omits-open-day.md)
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)

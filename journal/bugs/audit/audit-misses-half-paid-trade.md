@@ -11,8 +11,3 @@
 **Cost.** It reads that ledger's matched trades.
 
 **Test.** `TestListedTradeWithPendingSlicesNeedsALeg`.
-
-## Still open
-
-An account's event does not tell whether `provider_limit` was set again, so the audit restarts that sum at each event, and can miss an excess.
-The fix needs a flag in the journal and in the public event. `TestKnownIssueAuditFindsExcessOverProviderLimitAfterAnAccountEvent` shows it.

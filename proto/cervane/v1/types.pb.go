@@ -1442,6 +1442,8 @@ type Account struct {
 	LockRecord *LockRecord `protobuf:"bytes,12,opt,name=lock_record,json=lockRecord,proto3" json:"lock_record,omitempty"`
 	// Absent until the first UpdateAccountSettings.
 	Settings *AccountSettings `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only in an event: the change has set provider_limit, even to the same value, and so started its sum anew.
+	IsProviderLimitSet bool `protobuf:"varint,14,opt,name=is_provider_limit_set,json=isProviderLimitSet,proto3" json:"is_provider_limit_set,omitempty"`
 	// True if the restriction was set for all ledgers, so that an added ledger inherits it. Events omit these.
 	SelfLockingOnAllLedgers bool `protobuf:"varint,50,opt,name=self_locking_on_all_ledgers,json=selfLockingOnAllLedgers,proto3" json:"self_locking_on_all_ledgers,omitempty"`
 	SuspendedOnAllLedgers   bool `protobuf:"varint,51,opt,name=suspended_on_all_ledgers,json=suspendedOnAllLedgers,proto3" json:"suspended_on_all_ledgers,omitempty"`
@@ -1548,6 +1550,13 @@ func (x *Account) GetSettings() *AccountSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Account) GetIsProviderLimitSet() bool {
+	if x != nil {
+		return x.IsProviderLimitSet
+	}
+	return false
 }
 
 func (x *Account) GetSelfLockingOnAllLedgers() bool {
@@ -2680,7 +2689,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\anot_due\x18\x02 \x01(\tR\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\tR\x04held\x12\x18\n" +
 	"\apending\x18\x04 \x01(\tR\apending\x12\x19\n" +
-	"\bheld_due\x18\x05 \x01(\tR\aheldDue\"\x98\x04\n" +
+	"\bheld_due\x18\x05 \x01(\tR\aheldDue\"\xcb\x04\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -2693,7 +2702,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"escrow_cap\x18\b \x01(\x03R\tescrowCap\x127\n" +
 	"\vlock_record\x18\f \x01(\v2\x16.cervane.v1.LockRecordR\n" +
 	"lockRecord\x127\n" +
-	"\bsettings\x18\r \x01(\v2\x1b.cervane.v1.AccountSettingsR\bsettings\x12<\n" +
+	"\bsettings\x18\r \x01(\v2\x1b.cervane.v1.AccountSettingsR\bsettings\x121\n" +
+	"\x15is_provider_limit_set\x18\x0e \x01(\bR\x12isProviderLimitSet\x12<\n" +
 	"\x1bself_locking_on_all_ledgers\x182 \x01(\bR\x17selfLockingOnAllLedgers\x127\n" +
 	"\x18suspended_on_all_ledgers\x183 \x01(\bR\x15suspendedOnAllLedgers\x128\n" +
 	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\xaf\x02\n" +

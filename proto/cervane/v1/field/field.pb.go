@@ -15,6 +15,7 @@ const (
 	AccountEscrowCap               = 8
 	AccountLockRecord              = 12
 	AccountSettings                = 13
+	AccountIsProviderLimitSet      = 14
 	AccountSelfLockingOnAllLedgers = 50
 	AccountSuspendedOnAllLedgers   = 51
 	AccountEscrowCapOnAllLedgers   = 52
