@@ -292,6 +292,7 @@ var exemptKinds = map[string][]string{
 	},
 	"a vault would stop the other rows; the tests of the module evm repeat them under faults": {
 		"BindVault", "AttestEvents", "LedgerCommand.bind_vault", "LedgerCommand.attest",
+		"LedgerCommand.fence_vault", "LedgerCommand.vault_checked_cursor",
 	},
 	"it only selects the ledgers of a control; the tests of gateway/controls repeat it": {"ConfigureParticipantRequest.excluded_ledgers"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},

@@ -41,6 +41,9 @@ func (l *Ledger) setApprovalThreshold(command *pb.SetApprovalThresholdRequest) *
 
 // applyOperatorWrite applies a write of the current actor, an operator, or stores it for its approval.
 func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader, undecided undecidedWrites) (result *pb.LedgerResult) {
+	if rejection := l.checkVaultFence(command); rejection != nil {
+		return rejection
+	}
 	l.adoptPendingID(command.GetTransfer())
 	defer func() {
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {

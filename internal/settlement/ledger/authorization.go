@@ -25,6 +25,8 @@ func (l *Ledger) isAllowed(caller machine.Role, kind any) bool {
 		return isGateway || caller == machine.RoleAdmin && l.version >= machine.VersionAdminWrites
 	case *pb.LedgerCommand_BindVault:
 		return l.actor.IsOperator() && l.version >= machine.VersionVaults
+	case *pb.LedgerCommand_FenceVault:
+		return isGateway && l.version >= machine.VersionVaultFences
 	case *pb.LedgerCommand_Attest:
 		return isGateway && l.version >= machine.VersionVaults
 	case *pb.LedgerCommand_DecideWithdrawal:

@@ -23,7 +23,35 @@ import (
 const (
 	attestorCount        = 3
 	maxExcludedAddresses = 16
+
+	// idVaultFence is a kind of used ID: a vault, with the cursor of its last fence_vault.
+	idVaultFence = 'V'
 )
+
+func getVaultFenceKey(vaultID string) machine.IDKey {
+	return machine.NewIDKey(idVaultFence, swap.Issuer, vaultID)
+}
+
+// fenceVault ends every binding of the vault that a gateway has checked but not yet sent to this ledger.
+func (l *Ledger) fenceVault(vaultID string) *pb.LedgerResult {
+	l.history.PutID(getVaultFenceKey(vaultID), machine.IDRecord{Cursor: l.cursor})
+	return accepted
+}
+
+// checkVaultFence returns a retryable rejection for a binding that a fence has overtaken. It clears the command's
+// vault_checked_cursor, which is no part of the write's digest, and does not apply to its approval.
+func (l *Ledger) checkVaultFence(command *pb.LedgerCommand) *pb.LedgerResult {
+	checkedCursor := command.VaultCheckedCursor
+	if checkedCursor == nil || l.version < machine.VersionVaultFences {
+		return nil
+	}
+	command.VaultCheckedCursor = nil
+	vaultID := command.GetBindVault().GetVault().GetId()
+	if fence, _ := l.history.GetID(getVaultFenceKey(vaultID)); fence.Cursor > *checkedCursor {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "another call is binding vault=%q to another ledger than %d", vaultID, l.config.ID)
+	}
+	return nil
+}
 
 // bindVault is final.
 func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {

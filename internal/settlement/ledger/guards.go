@@ -74,6 +74,7 @@ var guardTable = map[reflect.Type]guardRow{
 	reflect.TypeFor[*pb.LedgerCommand_ConfirmRefusals](): unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_UpgradeMarkers]():  unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_Attest]():          unguarded,
+	reflect.TypeFor[*pb.LedgerCommand_FenceVault]():      unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_LeaseJob]():        unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_HoldProvider]():    unguarded,
 	reflect.TypeFor[*pb.LedgerCommand_ConfirmTrade]():    unguarded,

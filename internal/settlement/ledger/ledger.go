@@ -327,6 +327,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
 	case *pb.LedgerCommand_BindVault:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.bindVault(kind.BindVault.Vault) })
+	case *pb.LedgerCommand_FenceVault:
+		return l.fenceVault(kind.FenceVault)
 	case *pb.LedgerCommand_Attest:
 		return l.attestEvents(kind.Attest)
 	case *pb.LedgerCommand_SetApprovalThreshold:

@@ -171,6 +171,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_SetApprovalThreshold
 	//	*LedgerCommand_BindVault
 	//	*LedgerCommand_Attest
+	//	*LedgerCommand_FenceVault
 	//	*LedgerCommand_UpdateSettings
 	//	*LedgerCommand_ConfirmObligation
 	//	*LedgerCommand_AnnounceLedger
@@ -197,8 +198,11 @@ type LedgerCommand struct {
 	// Set by a gateway for an operator's write that must await a second operator whatever this ledger's threshold is. It is not
 	// compared when request_id is reused.
 	NeedsApproval bool `protobuf:"varint,255,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With bind_vault: this ledger's cursor before the gateway fenced and read the others. The ledger refuses the command
+	// if it has applied a later fence_vault of that vault. It is not compared when request_id is reused.
+	VaultCheckedCursor *uint64 `protobuf:"varint,257,opt,name=vault_checked_cursor,json=vaultCheckedCursor,proto3,oneof" json:"vault_checked_cursor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerCommand) Reset() {
@@ -436,6 +440,15 @@ func (x *LedgerCommand) GetAttest() *AttestCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetFenceVault() string {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_FenceVault); ok {
+			return x.FenceVault
+		}
+	}
+	return ""
+}
+
 func (x *LedgerCommand) GetUpdateSettings() *UpdateSettingsCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_UpdateSettings); ok {
@@ -610,6 +623,13 @@ func (x *LedgerCommand) GetNeedsApproval() bool {
 	return false
 }
 
+func (x *LedgerCommand) GetVaultCheckedCursor() uint64 {
+	if x != nil && x.VaultCheckedCursor != nil {
+		return *x.VaultCheckedCursor
+	}
+	return 0
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -702,6 +722,11 @@ type LedgerCommand_BindVault struct {
 
 type LedgerCommand_Attest struct {
 	Attest *AttestCommand `protobuf:"bytes,254,opt,name=attest,proto3,oneof"`
+}
+
+type LedgerCommand_FenceVault struct {
+	// From a gateway that is about to bind the vault with this ID to another ledger.
+	FenceVault string `protobuf:"bytes,256,opt,name=fence_vault,json=fenceVault,proto3,oneof"`
 }
 
 type LedgerCommand_UpdateSettings struct {
@@ -825,6 +850,8 @@ func (*LedgerCommand_SetApprovalThreshold) isLedgerCommand_Kind() {}
 func (*LedgerCommand_BindVault) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Attest) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_FenceVault) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_UpdateSettings) isLedgerCommand_Kind() {}
 
@@ -6756,7 +6783,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xa4\x15\n" +
+	"writeCount\"\x99\x16\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -6782,7 +6809,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12>\n" +
 	"\n" +
 	"bind_vault\x18\xfd\x01 \x01(\v2\x1c.cervane.v1.BindVaultRequestH\x00R\tbindVault\x124\n" +
-	"\x06attest\x18\xfe\x01 \x01(\v2\x19.cervane.v1.AttestCommandH\x00R\x06attest\x12M\n" +
+	"\x06attest\x18\xfe\x01 \x01(\v2\x19.cervane.v1.AttestCommandH\x00R\x06attest\x12\"\n" +
+	"\vfence_vault\x18\x80\x02 \x01(\tH\x00R\n" +
+	"fenceVault\x12M\n" +
 	"\x0fupdate_settings\x18\xac\x02 \x01(\v2!.cervane.v1.UpdateSettingsCommandH\x00R\x0eupdateSettings\x12V\n" +
 	"\x12confirm_obligation\x18\xad\x02 \x01(\v2$.cervane.v1.ConfirmObligationCommandH\x00R\x11confirmObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
@@ -6806,8 +6835,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"completion\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplication\x12&\n" +
-	"\x0eneeds_approval\x18\xff\x01 \x01(\bR\rneedsApprovalB\x06\n" +
-	"\x04kindJ\x04\b\t\x10\n" +
+	"\x0eneeds_approval\x18\xff\x01 \x01(\bR\rneedsApproval\x126\n" +
+	"\x14vault_checked_cursor\x18\x81\x02 \x01(\x04H\x01R\x12vaultCheckedCursor\x88\x01\x01B\x06\n" +
+	"\x04kindB\x17\n" +
+	"\x15_vault_checked_cursorJ\x04\b\t\x10\n" +
 	"J\x04\b\f\x10\r\"\x9a\x02\n" +
 	"\rReapplication\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x125\n" +
@@ -7636,6 +7667,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_SetApprovalThreshold)(nil),
 		(*LedgerCommand_BindVault)(nil),
 		(*LedgerCommand_Attest)(nil),
+		(*LedgerCommand_FenceVault)(nil),
 		(*LedgerCommand_UpdateSettings)(nil),
 		(*LedgerCommand_ConfirmObligation)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),

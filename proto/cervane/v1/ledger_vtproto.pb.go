@@ -183,6 +183,13 @@ func (m *LedgerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.VaultCheckedCursor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VaultCheckedCursor))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.NeedsApproval {
 		i--
 		if m.NeedsApproval {
@@ -817,6 +824,22 @@ func (m *LedgerCommand_Attest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xf2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *LedgerCommand_FenceVault) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LedgerCommand_FenceVault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.FenceVault)
+	copy(dAtA[i:], m.FenceVault)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FenceVault)))
+	i--
+	dAtA[i] = 0x10
+	i--
+	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
 func (m *LedgerCommand_PostTrade) MarshalToVT(dAtA []byte) (int, error) {
@@ -6692,6 +6715,9 @@ func (m *LedgerCommand) SizeVT() (n int) {
 	if m.NeedsApproval {
 		n += 3
 	}
+	if m.VaultCheckedCursor != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.VaultCheckedCursor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7051,6 +7077,16 @@ func (m *LedgerCommand_Attest) SizeVT() (n int) {
 		l = m.Attest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *LedgerCommand_FenceVault) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.FenceVault)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *LedgerCommand_PostTrade) SizeVT() (n int) {
@@ -11147,6 +11183,58 @@ func (m *LedgerCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsApproval = bool(v != 0)
+		case 256:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceVault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &LedgerCommand_FenceVault{FenceVault: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 257:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaultCheckedCursor", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VaultCheckedCursor = &v
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PostTrade", wireType)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/gateway/itemstream"
 	"github.com/cervane/cervane/internal/server/gateway/members"
@@ -19,6 +20,10 @@ func (s *Service) BindVault(ctx context.Context, request *pb.BindVaultRequest) (
 	if err := lookalike.ValidateNewID("request_id", request.RequestId); err != nil {
 		return nil, err
 	}
+	checkedCursor, err := s.fenceOtherBindings(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	// An approval between the two checks turns a pending binding into one that the second check finds.
 	if err := s.checkNoPendingBinding(ctx, request); err != nil {
 		return nil, err
@@ -27,7 +32,31 @@ func (s *Service) BindVault(ctx context.Context, request *pb.BindVaultRequest) (
 		return nil, err
 	}
 	command := &pb.BindVaultRequest{Vault: request.Vault, RequestId: request.RequestId}
-	return s.newWritePlan(ctx).executeVaultCommand(ctx, request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_BindVault{BindVault: command}})
+	return s.newWritePlan(ctx).executeVaultCommand(ctx, request.Ledger,
+		&pb.LedgerCommand{Kind: &pb.LedgerCommand_BindVault{BindVault: command}, VaultCheckedCursor: checkedCursor})
+}
+
+// fenceOtherBindings precedes the checks of a binding, and returns its pb.LedgerCommand.vault_checked_cursor. Each call
+// reads its own ledger before it fences the others, so of two concurrent calls, one is fenced or finds the other's binding.
+func (s *Service) fenceOtherBindings(ctx context.Context, request *pb.BindVaultRequest) (checkedCursor *uint64, _ *pb.Error) {
+	own, err := s.groups.GetLedger(request.Ledger)
+	if err := apierror.GetFirst(err, swap.ValidateID("vault.id", request.Vault.GetId())); err != nil {
+		return nil, err
+	}
+	state, err := own.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+	if err != nil {
+		return nil, err
+	}
+	fence := &pb.LedgerCommand{Kind: &pb.LedgerCommand_FenceVault{FenceVault: request.Vault.Id}}
+	if err := apierror.GetFirst(concurrent.MapItems(s.listOtherVaultLedgers(request.Ledger), func(other *groupclient.Ledger) *pb.Error {
+		if other.CheckVersion(machine.VersionVaultFences).GetCode() == apierror.InvalidArgument {
+			return nil
+		}
+		return other.ExecuteCommand(ctx, fence).Error
+	})...); err != nil || own.CheckVersion(machine.VersionVaultFences) != nil {
+		return nil, err
+	}
+	return &state.Cursor, nil
 }
 
 // listOtherVaultLedgers returns the ledgers that can have a vault, except for the one with number.

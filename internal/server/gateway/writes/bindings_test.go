@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/grouptest"
@@ -32,9 +33,8 @@ func (s interleavingSession) GetRevocationSequence(uint32) uint64 {
 	return 0
 }
 
-// See journal/bugs/guards/vault-bound-twice.md.
-func TestKnownIssueSimultaneousBindingsOfOneVaultBackOneLedger(t *testing.T) {
-	t.Parallel()
+// startBindableCluster returns a function that binds one vault to a ledger of a new cluster.
+func startBindableCluster(t *testing.T) (bindVault func(ledger uint32, beforeWrite func()) error) {
 	ctx, keyDirectory := apitest.NewTestContext(t), t.TempDir()
 	require.NoError(t, auth.CreateTokenKeys(keyDirectory))
 	issuer, err := auth.LoadTokenIssuer(keyDirectory)
@@ -53,13 +53,18 @@ func TestKnownIssueSimultaneousBindingsOfOneVaultBackOneLedger(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)
-	bindVault := func(number uint32, beforeWrite func()) error {
+	return func(number uint32, beforeWrite func()) error {
 		caller := &access.Caller{
 			Claims: auth.Claims{Scope: auth.ScopeOperator, Subject: "olga"}, Session: interleavingSession{beforeWrite: sync.OnceFunc(beforeWrite)},
 		}
 		vault := &pb.Vault{Id: "v", Attestors: []string{"a", "b", "c"}, AddressPattern: "0x.*", MinPayout: 1}
 		return apitest.GetError(g.BindVault(access.WithCaller(ctx, caller), &pb.BindVaultRequest{Ledger: number, Vault: vault, RequestId: "bind"}))
 	}
+}
+
+func TestSimultaneousBindingsOfOneVaultBackOneLedger(t *testing.T) {
+	t.Parallel()
+	bindVault := startBindableCluster(t)
 	var secondError error
 	hasInterleaved := false
 	firstError := bindVault(1, func() { secondError, hasInterleaved = bindVault(2, func() {}), true })
@@ -67,9 +72,21 @@ func TestKnownIssueSimultaneousBindingsOfOneVaultBackOneLedger(t *testing.T) {
 	case !hasInterleaved:
 		t.Fatalf("the first call has error=%v and has_interleaved=false, expected true", firstError)
 	case firstError == nil && secondError == nil:
-		err = errors.New("the vault backs both ledgers")
+		t.Fatal("the vault backs both ledgers")
 	case firstError != nil && secondError != nil:
-		err = errors.Join(firstError, secondError)
+		t.Fatal(errors.Join(firstError, secondError))
 	}
-	knownissue.ExpectFailure(t, "backs both ledgers", err)
+	apitest.ExpectError(t, bindVault(1, func() {}), apierror.InvalidArgument, "already backs ledger=2")
+	require.NoError(t, bindVault(2, func() {}))
+}
+
+// See journal/bugs/guards/vault-bound-twice.md.
+func TestKnownIssueVaultBacksOnlyOneCluster(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, startBindableCluster(t)(1, func() {}))
+	var err error
+	if startBindableCluster(t)(1, func() {}) == nil {
+		err = errors.New("the vault backs both clusters")
+	}
+	knownissue.ExpectFailure(t, "backs both clusters", err)
 }
