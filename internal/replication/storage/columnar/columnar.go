@@ -8,9 +8,8 @@
 // therefore holds a block back until its locks are claimed. The block then stores the secret in place of the
 // hashlock, and the claim refers to the lock. Decoding a block needs the locks of the blocks that it refers to.
 //
-// One function describes the columns of each record for both directions, so that they cannot disagree. The
-// layouts are stored formats, independent of package journal: a batch that they do not match only compresses less.
-// See journal/decisions/columnar-history.md.
+// The layouts are stored formats, independent of package journal: a batch that they do not match only compresses less.
+// See journal/decisions/columnar-history.md and codec-cpu-time.md.
 package columnar
 
 import (
@@ -83,15 +82,26 @@ type blockHeader struct {
 	recordCount, dataBytes, checksum uint64
 }
 
-func (s *section) codeBlockHeader(header *blockHeader) {
-	s.codeNumber(columnHeader, &header.recordCount)
-	s.codeNumber(columnHeader, &header.dataBytes)
-	s.codeNumber(columnHeader, &header.checksum)
+func (s *sectionWriter) writeBlockHeader(header blockHeader) {
+	s.reserveUnits(1)
+	s.writeNumber(columnHeader, header.recordCount)
+	s.writeNumber(columnHeader, header.dataBytes)
+	s.writeNumber(columnHeader, header.checksum)
 }
 
-func (s *section) codeRecordHeader(record, previous *Record) {
-	timeMS := uint64(record.TimeMS)
-	s.codeDifference(columnHeader, &record.Cursor, previous.Cursor)
-	s.codeDifference(columnHeader, &timeMS, uint64(previous.TimeMS))
-	record.TimeMS = int64(timeMS)
+func (s *section) readBlockHeader(header *blockHeader) {
+	header.recordCount = s.readNumber(columnHeader)
+	header.dataBytes = s.readNumber(columnHeader)
+	header.checksum = s.readNumber(columnHeader)
+}
+
+func (s *sectionWriter) writeRecordHeader(record, previous *Record) {
+	s.reserveUnits(1)
+	s.writeDifference(columnHeader, record.Cursor, previous.Cursor)
+	s.writeDifference(columnHeader, uint64(record.TimeMS), uint64(previous.TimeMS))
+}
+
+func (s *section) readRecordHeader(record, previous *Record) {
+	record.Cursor = s.readDifference(columnHeader, previous.Cursor)
+	record.TimeMS = int64(s.readDifference(columnHeader, uint64(previous.TimeMS)))
 }

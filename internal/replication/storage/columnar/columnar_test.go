@@ -9,12 +9,16 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/storage/columnar/columnartest"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -124,6 +128,39 @@ func TestArbitraryChangesOfBatchesAreRestored(t *testing.T) {
 	}
 }
 
+// The widest legs fill the stage fastest, and have varints and IDs of every size.
+func TestWidestLegsAreRestoredAndCompressed(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var legs []journal.Leg
+	for index := range 200 {
+		leg := journal.Leg{Payer: random.Uint32(), Payee: 1, State: pb.LegLocked, PayerBalance: random.Int64() >> (index % 64)}
+		leg.Secret[0] = byte(index)
+		leg.Terms = wire.Terms{SubmissionID: fmt.Sprint("a/", 1<<59+index), Hashlock: sha256.Sum256(leg.Secret[:]), HopCount: 8}
+		for range maxShortCount - 1 {
+			paid := journal.Obligation{
+				ID: strings.Repeat("x", random.IntN(255)) + fmt.Sprint(index%10), Amount: random.Int64(), Pending: 2, Settled: 3,
+				IsClosed: true, Sequence: random.Uint64(), PreviousPaymentCursor: 5,
+			}
+			leg.Allocations, leg.Terms.Amount = append(leg.Allocations, journal.Allocation{Amount: 7, Obligation: paid}), leg.Terms.Amount+7
+		}
+		legs = append(legs, leg)
+	}
+	var batch journal.Encoder
+	batch.BeginBatch(journal.Header{})
+	for _, state := range []pb.LegState{pb.LegLocked, pb.LegClaimed} {
+		for _, leg := range legs {
+			leg.State = state
+			batch.AddLeg(&leg)
+		}
+	}
+	records, encoder := []Record{{Cursor: 1, Data: batch.GetBatch()}}, new(Encoder)
+	encoder.AddBlock(records)
+	if block := encoder.waiting[0]; len(block.locks) != len(legs) || block.unclaimedCount != 0 {
+		t.Errorf("lock_count=%d and unclaimed_count=%d, expected %d and 0", len(block.locks), block.unclaimedCount, len(legs))
+	}
+	requireRecords(t, takeBlocks(encoder, true), records)
+}
+
 func TestRepeatedBatchesAreRestored(t *testing.T) {
 	original := buildRecords(columnartest.Traffic{IntervalMS: 40, SwapCount: 5, MaxDelay: 1}, 2)
 	records := []Record{original[0], original[0], original[1], original[1], original[0], original[1], {}}
@@ -137,16 +174,19 @@ func TestNumbersOfEveryLengthAreRestored(t *testing.T) {
 	for shift := range 64 {
 		values = append(values, 1<<shift-1, 1<<shift, 0xfedcba9876543210>>shift)
 	}
-	var written, read columns
+	var written columnWriter
+	var read columnReader
 	for _, value := range values {
-		written.codeNumber(columnAmount, &value)
+		written.writeNumber(columnAmount, value)
 	}
-	read.loadColumns(written.appendColumns(nil, &new(Encoder).scratch), &new(decoder).scratch)
+	read.loadColumns(written.takeColumns(nil, new(huffmanEncoder)), &new(decoder).scratch)
 	for _, expected := range values {
-		var fromColumn uint64
-		fromRow, end := parseUint(append(binary.AppendUvarint(nil, expected), make([]byte, 8)...), 0)
-		read.codeNumber(columnAmount, &fromColumn)
-		if fromColumn != expected || fromRow != expected || read.hasFailed || end == failedOffset {
+		var rows parser
+		var row window
+		binary.PutUvarint(row[:], expected)
+		fromRow, _ := rows.parseUint(&row, 0)
+		fromColumn := read.readNumber(columnAmount)
+		if fromColumn != expected || fromRow != expected || read.hasFailed || rows.hasFailed {
 			t.Errorf("column has value=%d and row has value=%d, expected %d", fromColumn, fromRow, expected)
 		}
 	}

@@ -98,7 +98,7 @@ func DecodeLocks(block []byte) (*Locks, error) {
 		var isNewSwap byte
 		var shared terms
 		lock := &locks.legs[index]
-		source.codeLock(&lock.leg, &isNewSwap, &shared, locks.allocations[allocationCount:])
+		source.readLock(&lock.leg, &isNewSwap, &shared, locks.allocations[allocationCount:])
 		if isNewSwap != 0 {
 			locks.terms = append(locks.terms, shared)
 		}
@@ -130,7 +130,7 @@ func DecodeRecords(block []byte, getLocks func(distance int) (*Locks, error)) ([
 	var previous Record
 	for index := range records {
 		record, start := &records[index], len(d.output)
-		d.records.codeRecordHeader(record, &previous)
+		d.records.readRecordHeader(record, &previous)
 		if err := d.decodeRuns(uint64(record.TimeMS)); err != nil {
 			return nil, err
 		}
@@ -149,7 +149,7 @@ func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
 	if !isValid || d.claims.hasFailed || d.records.hasFailed {
 		return header, false
 	}
-	d.records.codeBlockHeader(&header)
+	d.records.readBlockHeader(&header)
 	return header, header.recordCount <= uint64(len(d.records.symbols[columnRun])) &&
 		d.loadOpaque(parts[partOpaque], header.dataBytes)
 }
@@ -181,14 +181,13 @@ func (d *decoder) decodeRuns(timeMS uint64) (err error) {
 				return nil
 			}
 		case runOpaque:
-			var size uint64
-			d.records.codeNumber(columnOpaqueSize, &size)
+			size := d.records.readNumber(columnOpaqueSize)
 			run, end := parseBytes(d.opaque, d.opaqueOffset, size)
 			d.output, d.opaqueOffset = append(d.output, run...), end
 		case runChange:
 			var decoded change
 			var changed obligation
-			d.records.codeChange(&decoded, &changed)
+			d.records.readChange(&decoded, &changed)
 			d.body = appendChange(d.body[:0], &decoded, &changed)
 			d.appendBody(kindObligation)
 		case runLock:
@@ -248,20 +247,22 @@ func (d *decoder) decodeLock(timeMS uint64) error {
 
 func (d *decoder) decodeClaim(timeMS uint64) error {
 	var reference lockReference
-	d.claims.codeLockReference(&reference)
+	d.claims.readLockReference(&reference)
 	lock, locks, err := d.findLock(reference)
 	if err != nil {
 		return err
 	}
 	claim := leg{payer: lock.payer, payee: lock.payee}
-	d.claims.codeFlags(&claim)
+	d.claims.readFlags(&claim)
 	if claim.getObligationCount() != lock.getObligationCount() {
 		return ErrMalformed
 	}
 	shared, allocations := &locks.terms[lock.swapIndex], append(d.allocations[:0], locks.getAllocations(lock)...)
-	var locked lockState
-	locked.setState(&lock.leg, allocations)
-	d.claims.codeClaim(&claim, shared.amount, allocations, &locked)
+	locked := lockState{payerBalance: lock.payerBalance, payeeBalance: lock.payeeBalance}
+	if len(allocations) > 0 {
+		locked.parts = allocations[len(allocations)-1].parts
+	}
+	d.claims.readClaim(&claim, shared.amount, allocations, &locked)
 	d.body = appendLeg(d.body[:0], &claim, shared, locks.getHash(lock), allocations, timeMS)
 	d.appendBody(kindLeg)
 	return nil

@@ -3,10 +3,10 @@ package columnar
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 
-	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -24,8 +24,10 @@ const (
 	minSlotNumber = 1 << 16
 	// A lock's position is the low bits of its block's number, and legIndexBits for its index.
 	legIndexBits = 24
-	// The claims among windowSize records have their secrets hashed, and their locks loaded, together.
-	windowSize = 64
+	// A claim prefetches the lock that is prefetchDistance after its own, because claims follow the order of locks.
+	prefetchDistance = 8
+	// maxReusedBytes keeps one large block from retaining its buffer.
+	maxReusedBytes = 16 << 20
 )
 
 // Block is an encoded block, and the position of its last record.
@@ -62,47 +64,59 @@ type Encoder struct {
 	slots [slotCount]uint32
 
 	// The remaining fields are for the block that AddBlock encodes.
-	records        section
-	locks, claims  legSection
 	opaque, buffer []byte
-	scratch        huff0.Scratch
 	parser         parser
-	// hashlocks is parallel to parser.records.
-	hashlocks  [windowSize]hash
-	prefetcher compact.Prefetcher
+	// hashlock is the SHA-256 of secret, if hasSecret.
+	secret, hashlock hash
+	hasSecret        bool
+	prefetcher       compact.Prefetcher
+	huffman          huffmanEncoder
+	records          sectionWriter
+	locks, claims    legSectionWriter
 }
 
 // HasWaitingBlocks is false if no later block will refer to an earlier one.
 func (e *Encoder) HasWaitingBlocks() bool { return len(e.waiting) > 0 }
 
-// AddBlock encodes records, which must not be empty, as the next block. Their data must not change afterwards.
+// AddBlock encodes records, which must not be empty, as the next block.
 func (e *Encoder) AddBlock(records []Record) {
-	block := e.startBlock(&records[len(records)-1])
+	block, data := e.startBlock(&records[len(records)-1]), e.parser.data[:0]
 	for _, record := range records {
-		block.dataBytes += len(record.Data)
+		data = append(data, record.Data...)
 	}
+	block.dataBytes = len(data)
 	e.waitingBytes += block.dataBytes
-	e.records.codeBlockHeader(&blockHeader{
+	e.setData(append(data, make([]byte, slackBytes)...))
+	e.records.writeBlockHeader(blockHeader{
 		recordCount: uint64(len(records)), dataBytes: uint64(block.dataBytes), checksum: computeChecksum(records),
 	})
 	var previous Record
+	start := 0
 	for _, record := range records {
-		e.records.codeRecordHeader(&record, &previous)
-		e.addRecord(block, slices.Clip(record.Data), uint64(record.TimeMS))
-		previous = record
+		e.records.writeRecordHeader(&record, &previous)
+		e.addRecord(block, start, start+len(record.Data), uint64(record.TimeMS))
+		previous, start = record, start+len(record.Data)
 	}
-	for _, part := range [...]*section{&e.locks.section, &e.claims.section, &e.records} {
-		e.buffer = part.appendColumns(e.buffer[:0], &e.scratch)
+	for _, part := range [...]*columnWriter{&e.locks.columnWriter, &e.claims.columnWriter, &e.records.columnWriter} {
+		e.buffer = part.takeColumns(e.buffer[:0], &e.huffman)
 		block.Data = appendString(block.Data, e.buffer)
 	}
-	e.locks.resetSection()
-	e.claims.resetSection()
-	e.records.resetSection()
+	if block.dataBytes > maxReusedBytes {
+		e.setData(nil)
+	}
 	for start := 0; start == 0 || start < len(e.opaque); start += maxOpaqueBytes {
 		e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], e.opaque[start:min(start+maxOpaqueBytes, len(e.opaque))])
 		block.Data = appendString(block.Data, e.buffer)
 	}
 	e.opaque = e.opaque[:0]
+}
+
+// setData begins the sections of a block whose records are in data.
+func (e *Encoder) setData(data []byte) {
+	e.parser.data = data
+	e.records.beginSection(data)
+	e.locks.beginSection(data)
+	e.claims.beginSection(data)
 }
 
 func (e *Encoder) startBlock(last *Record) *waitingBlock {
@@ -118,113 +132,108 @@ func (e *Encoder) startBlock(last *Record) *waitingBlock {
 	return block
 }
 
-func (e *Encoder) addRecord(block *waitingBlock, data []byte, timeMS uint64) {
-	opaqueStart := 0
-	for offset := skipBatchHeader(data); offset < len(data); {
-		offset = e.parser.parseWindow(data, offset, timeMS)
-		e.prepareClaims()
-		for index := range e.parser.records {
-			parsed := &e.parser.records[index]
-			if len(block.locks) == 1<<legIndexBits {
-				break
-			}
-			e.addOpaqueRun(data[opaqueStart:parsed.start])
-			e.records.writeSymbol(columnRun, e.addParsed(block, parsed))
-			opaqueStart = parsed.end
+// addRecord adds the record from start to end in the block's buffer.
+func (e *Encoder) addRecord(block *waitingBlock, start, end int, timeMS uint64) {
+	data, opaqueStart := e.parser.data[:end], start
+	for offset := start + skipBatchHeader(data[start:]); offset < end && len(block.locks) < 1<<legIndexBits; {
+		body, bodyEnd := parseString(data, offset+1)
+		kind, bodyStart := data[offset], bodyEnd-len(body)
+		if bodyEnd == failedOffset {
+			break
 		}
+		if kind == kindLeg && e.parser.parseLeg(bodyStart, bodyEnd, timeMS) ||
+			kind == kindObligation && e.parser.parseChange(bodyStart, bodyEnd) {
+			e.records.reserveUnits(2)
+			if opaqueStart < offset {
+				e.addOpaqueRun(data[opaqueStart:offset])
+			}
+			e.records.writeSymbol(columnRun, e.addParsed(block, kind))
+			opaqueStart = bodyEnd
+		}
+		offset = bodyEnd
 	}
-	e.addOpaqueRun(data[opaqueStart:])
+	e.records.reserveUnits(1)
+	if opaqueStart < end {
+		e.addOpaqueRun(data[opaqueStart:])
+	}
 	e.records.writeSymbol(columnRun, runEnd)
 }
 
-// prepareClaims sets the hashlock of each claim in the window, and prefetches its lock.
-func (e *Encoder) prepareClaims() {
-	var claims [windowSize]*parsedRecord
-	count := 0
-	for index := range e.parser.records {
-		claim := &e.parser.records[index]
-		if claim.isChange || !claim.isClaimed() {
-			continue
-		}
-		if count > 0 && *claims[count-1].hash == *claim.hash {
-			claim.hashlock = claims[count-1].hashlock
-			continue
-		}
-		claim.hashlock, claims[count], count = &e.hashlocks[index], claim, count+1
-		*claim.hashlock = sha256.Sum256(claim.hash[:])
-	}
-	for _, claim := range claims[:count] {
-		if owner, firstIndex := e.findSwap(claim); owner != nil {
-			compact.PrefetchRange(&e.prefetcher, owner.locks, firstIndex, firstIndex+2)
-		}
-	}
-	e.prefetcher.Flush()
-}
-
 func (e *Encoder) addOpaqueRun(data []byte) {
-	if len(data) > 0 {
-		e.records.writeSymbol(columnRun, runOpaque)
-		e.records.writeNumber(columnOpaqueSize, uint64(len(data)), 0)
-		e.opaque = append(e.opaque, data...)
-	}
+	e.records.writeSymbol(columnRun, runOpaque)
+	e.records.writeNumber(columnOpaqueSize, uint64(len(data)))
+	e.opaque = append(e.opaque, data...)
 }
 
-// addParsed returns the run that holds parsed.
-func (e *Encoder) addParsed(block *waitingBlock, parsed *parsedRecord) (run byte) {
-	switch {
-	case parsed.isChange:
-		e.records.codeChange(&parsed.change, &parsed.obligations[0])
+// addParsed returns the run that holds the parser's record.
+func (e *Encoder) addParsed(block *waitingBlock, kind byte) (run byte) {
+	switch parsed := &e.parser.leg; {
+	case kind == kindObligation:
+		e.records.writeChange(&e.parser.change, &e.parser.changed)
 		return runChange
 	case parsed.isClaimed() && e.addClaim(block, parsed):
 		return runClaim
+	default:
+		e.addLock(block, parsed)
+		return runLock
 	}
-	e.addLock(block, parsed)
-	return runLock
 }
 
-// The seed is secret, so that a client cannot choose a claim that has the fingerprint of another lock.
-var fingerprintSeed = maphash.MakeSeed()
+// The keys are secret, so that a client cannot choose a claim that has the fingerprint of another lock.
+var fingerprintKeys = func() (keys [16]uint64) {
+	for index := range keys {
+		keys[index] = rand.Uint64()
+	}
+	return keys
+}()
+
+// mixWords is the step of wyhash, with the two keys from keyIndex on.
+func mixWords(left, right uint64, keyIndex int) uint64 {
+	high, low := bits.Mul64(left^fingerprintKeys[keyIndex], right^fingerprintKeys[keyIndex+1])
+	return high ^ low
+}
 
 // computeFingerprint hashes what the claim of a leg takes from its lock. It is never 0.
-func (e *Encoder) computeFingerprint(parsed *parsedRecord, hashlock *hash) uint64 {
-	const headBytes = sha256.Size + 7*wordBytes
-	fields := slices.Grow(e.buffer[:0], headBytes)[:headBytes]
-	head := (*[headBytes]byte)(fields)
-	*(*hash)(head[:]), *(*[wordBytes]byte)(head[sha256.Size:]) = *hashlock, parsed.ledgers
-	binary.LittleEndian.PutUint64(head[40:], parsed.payer)
-	binary.LittleEndian.PutUint64(head[48:], parsed.payee)
-	binary.LittleEndian.PutUint64(head[56:], parsed.number)
-	binary.LittleEndian.PutUint64(head[64:], parsed.amount)
-	binary.LittleEndian.PutUint64(head[72:], parsed.timeoutMS)
-	binary.LittleEndian.PutUint64(head[80:], parsed.lockedAtMS)
-	for index := range parsed.obligations {
-		allocation := &parsed.obligations[index]
-		fields = binary.LittleEndian.AppendUint64(fields, allocation.amount)
-		fields = append(append(fields, byte(len(allocation.id))), allocation.id...)
+func (e *Encoder) computeFingerprint(parsed *parsedLeg, hashlock *hash) uint64 {
+	first, second := (*wordPair)(hashlock[:]).loadWords()
+	third, fourth := (*wordPair)(hashlock[pairBytes:]).loadWords()
+	sum := mixWords(first, second, 0) + mixWords(third, fourth, 2) + mixWords(parsed.payer, parsed.payee, 4) +
+		mixWords(parsed.number, parsed.amount, 6) + mixWords(parsed.timeoutMS, parsed.lockedAtMS, 8) +
+		mixWords(binary.LittleEndian.Uint64(parsed.ledgers[:]), uint64(parsed.getObligationCount()), 10)
+	allocations := parsed.getAllocations()
+	for index := range allocations {
+		id := allocations[index].id
+		sum = mixWords(allocations[index].amount, sum, 12) + uint64(id.size)
+		for offset := 0; offset < id.size; offset += pairBytes {
+			low, high := getPair(e.parser.data, id.start+offset).loadPrefix(id.size - offset)
+			sum = mixWords(low, high^mixWords(sum, 0, 12), 14)
+		}
 	}
-	e.buffer = fields
-	return max(maphash.Bytes(fingerprintSeed, fields), 1)
+	return max(sum, 1)
 }
 
-func (e *Encoder) addLock(block *waitingBlock, parsed *parsedRecord) {
+func (e *Encoder) addLock(block *waitingBlock, parsed *parsedLeg) {
 	swapIndex := len(block.hashes)/sha256.Size - 1
 	var isNewSwap byte
 	if swapIndex < 0 || parsed.number != e.locks.terms.number || parsed.terms != e.locks.terms ||
-		hasSecret(block.secretBits, swapIndex) || *parsed.hash != hash(block.hashes[swapIndex*sha256.Size:]) {
-		*e.getSlot(parsed.number, parsed.hash) = uint32(block.number)<<legIndexBits | uint32(len(block.locks))
+		hasSecret(block.secretBits, swapIndex) || !isEqualHash(&parsed.hash, (*hash)(block.hashes[swapIndex*sha256.Size:])) {
+		*e.getSlot(parsed.number, &parsed.hash) = uint32(block.number)<<legIndexBits | uint32(len(block.locks))
 		block.hashes, isNewSwap = append(block.hashes, parsed.hash[:]...), 1
 		swapIndex++
 		if swapIndex%8 == 0 {
 			block.secretBits = append(block.secretBits, 0)
 		}
 	}
-	e.locks.codeLock(&parsed.leg, &isNewSwap, &parsed.terms, parsed.obligations)
+	e.locks.writeLock(parsed, isNewSwap)
 	block.locks = append(block.locks, waitingLock{})
 	lock := &block.locks[len(block.locks)-1]
-	lock.setState(&parsed.leg, parsed.obligations)
-	lock.swapIndex = swapIndex
+	lock.payerBalance, lock.payeeBalance, lock.swapIndex = parsed.payerBalance, parsed.payeeBalance, swapIndex
+	if allocations := parsed.getAllocations(); len(allocations) > 0 {
+		last := &allocations[len(allocations)-1].parts
+		lock.parts[0], lock.parts[1], lock.parts[2] = last[0], last[1], last[2]
+	}
 	if !parsed.isClaimed() {
-		lock.fingerprint = e.computeFingerprint(parsed, parsed.hash)
+		lock.fingerprint = e.computeFingerprint(parsed, &parsed.hash)
 		block.unclaimedCount++
 	}
 }
@@ -237,9 +246,9 @@ func (e *Encoder) getSlot(number uint64, hashlock *hash) *uint32 {
 	return &e.slots[binary.LittleEndian.Uint32(hashlock[:])%slotCount]
 }
 
-// findSwap returns the block and the index that may have the first lock of the swap of claim, or nil.
-func (e *Encoder) findSwap(claim *parsedRecord) (owner *waitingBlock, firstIndex int) {
-	position := *e.getSlot(claim.number, claim.hashlock)
+// findSwap returns the block and the index that may have the first lock of a swap, or nil.
+func (e *Encoder) findSwap(number uint64, hashlock *hash) (owner *waitingBlock, firstIndex int) {
+	position := *e.getSlot(number, hashlock)
 	blockIndex := int(byte(position>>legIndexBits) - e.waiting[0].number)
 	if blockIndex >= len(e.waiting) {
 		return nil, 0
@@ -248,12 +257,18 @@ func (e *Encoder) findSwap(claim *parsedRecord) (owner *waitingBlock, firstIndex
 }
 
 // findLock returns the block and the index of the lock of claim, or nil.
-func (e *Encoder) findLock(claim *parsedRecord) (owner *waitingBlock, legIndex int) {
-	owner, firstIndex := e.findSwap(claim)
+func (e *Encoder) findLock(claim *parsedLeg) (owner *waitingBlock, legIndex int) {
+	if !e.hasSecret || !isEqualHash(&claim.hash, &e.secret) {
+		copyHash(&e.secret, &claim.hash)
+		e.hashlock, e.hasSecret = sha256.Sum256(e.secret[:]), true
+	}
+	owner, firstIndex := e.findSwap(claim.number, &e.hashlock)
 	if owner == nil {
 		return nil, 0
 	}
-	fingerprint := e.computeFingerprint(claim, claim.hashlock)
+	compact.PrefetchRange(&e.prefetcher, owner.locks, firstIndex+prefetchDistance, firstIndex+prefetchDistance+1)
+	e.prefetcher.Flush()
+	fingerprint := e.computeFingerprint(claim, &e.hashlock)
 	for legIndex = firstIndex; legIndex < min(firstIndex+len(claim.ledgers), len(owner.locks)); legIndex++ {
 		if owner.locks[legIndex].fingerprint == fingerprint {
 			return owner, legIndex
@@ -263,7 +278,7 @@ func (e *Encoder) findLock(claim *parsedRecord) (owner *waitingBlock, legIndex i
 }
 
 // addClaim reports whether it has found the lock of claim, and has added a reference to it.
-func (e *Encoder) addClaim(block *waitingBlock, claim *parsedRecord) bool {
+func (e *Encoder) addClaim(block *waitingBlock, claim *parsedLeg) bool {
 	owner, legIndex := e.findLock(claim)
 	if owner == nil {
 		return false
@@ -271,13 +286,9 @@ func (e *Encoder) addClaim(block *waitingBlock, claim *parsedRecord) bool {
 	lock := &owner.locks[legIndex]
 	lock.fingerprint = 0
 	owner.unclaimedCount--
-	secret := *claim.hash
-	*(*hash)(owner.hashes[lock.swapIndex*sha256.Size:]) = secret
-	owner.secretBits[lock.swapIndex/8] |= 1 << (lock.swapIndex % 8)
-
-	e.claims.codeLockReference(&lockReference{distance: block.number - owner.number, legIndex: uint64(legIndex)})
-	e.claims.codeFlags(&claim.leg)
-	e.claims.codeClaim(&claim.leg, claim.amount, claim.obligations, &lock.lockState)
+	copyHash((*hash)(owner.hashes[lock.swapIndex*sha256.Size:]), &claim.hash)
+	owner.secretBits[uint(lock.swapIndex)/8] |= 1 << (uint(lock.swapIndex) % 8)
+	e.claims.writeClaim(claim, lockReference{distance: block.number - owner.number, legIndex: uint64(legIndex)}, &lock.lockState)
 	return true
 }
 

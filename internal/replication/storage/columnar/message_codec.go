@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -22,8 +23,9 @@ import (
 const (
 	// MaxMessageBytes is the greatest size of the data of one block.
 	MaxMessageBytes = 1 << 30
-	// slackBytes follow the decoded data, so that a malformed varint is found after it is written.
-	slackBytes = binary.MaxVarintLen64
+	// The encoder empties its stage after maxStagedBytes of data. A byte adds at most one number, and one symbol to a
+	// column, and few symbols take no byte.
+	maxStagedBytes = stageSize - 64
 	// maxPooledBytes keeps one large block from retaining its buffers.
 	maxPooledBytes = 16 << 20
 	// symbolRawByte stands for a byte that starts no shortest varint.
@@ -32,26 +34,31 @@ const (
 
 // messageCodec reads data at offset and writes the columns, or the reverse if it is decoding.
 type messageCodec struct {
-	columns
-	data []byte
-	// size is that of the decoded data.
+	isDecoding bool
+	// data has slackBytes after size.
+	data         []byte
 	offset, size int
+	// limit is the offset from which isAtEnd has more to do than a comparison.
+	limit int
 	// raw holds hashes, and opaque what S2 compresses. Decoding consumes them.
 	raw, opaque []byte
 	predictions
+	columnReader
+	buffer               []byte
 	names, obligationIDs dictionary
 	scratch              huff0.Scratch
-	buffer               []byte
+	huffman              huffmanEncoder
+	columnWriter
 }
 
 var (
 	messageEncoders = sync.Pool{New: func() any { return new(messageCodec) }}
-	messageDecoders = sync.Pool{New: func() any { return new(messageCodec) }}
+	messageDecoders = sync.Pool{New: func() any { return &messageCodec{isDecoding: true} }}
 )
 
 func (c *messageCodec) beginBlock(data []byte, size int) {
 	c.resetColumns()
-	c.data, c.offset, c.size, c.predictions = data, 0, size, predictions{}
+	c.data, c.offset, c.size, c.limit, c.predictions = data, 0, size, 0, predictions{}
 	c.names.resetDictionary(columnNameIndex, columnNameSize)
 	c.obligationIDs.resetDictionary(columnIDIndex, columnIDSize)
 }
@@ -63,15 +70,16 @@ func (c *messageCodec) releaseTo(pool *sync.Pool) {
 	}
 }
 
-// AppendMessageBlock appends the compressed form of data, which has at most MaxMessageBytes, to buffer.
+// AppendMessageBlock appends the compressed form of data, which has at most MaxMessageBytes, to buffer. It reads
+// the spare capacity of data.
 func AppendMessageBlock(buffer, data []byte, layout Layout) []byte {
 	c := messageEncoders.Get().(*messageCodec)
-	c.beginBlock(data, len(data))
+	c.beginBlock(slices.Grow(data, slackBytes)[:len(data)+slackBytes], len(data))
 	c.raw, c.opaque = c.raw[:0], c.opaque[:0]
 	layout(c, c.size)
 	buffer = binary.AppendUvarint(buffer, uint64(len(data)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(data, castagnoliTable))
-	c.buffer = c.appendColumns(c.buffer[:0], &c.scratch)
+	c.buffer = c.takeColumns(c.buffer[:0], &c.huffman)
 	buffer = appendString(appendString(buffer, c.buffer), c.raw)
 	c.buffer = s2.Encode(c.buffer[:cap(c.buffer)], c.opaque)
 	buffer = append(buffer, c.buffer...)
@@ -110,7 +118,9 @@ func DecodeMessageBlock(buffer, block []byte, layout Layout) ([]byte, error) {
 	}
 	c.buffer, c.raw, c.opaque = opaque, raw, opaque
 	c.loadColumns(stored, &c.scratch)
-	layout(c, c.size)
+	if !c.hasFailed {
+		layout(c, c.size)
+	}
 	c.raw = nil
 	if c.hasFailed || c.offset != c.size ||
 		crc32.Checksum(c.data[:c.size], castagnoliTable) != binary.LittleEndian.Uint32(checksum) {
@@ -122,13 +132,24 @@ func DecodeMessageBlock(buffer, block []byte, layout Layout) ([]byte, error) {
 // hasMore reports whether a byte before end is uncoded.
 func (c *messageCodec) hasMore(end int) bool { return c.offset < end && !c.hasFailed }
 
+// isAtEnd reports whether all data is coded. Each primitive that writes symbols starts with it.
+func (c *messageCodec) isAtEnd() bool { return c.offset >= c.limit && c.advanceLimit() }
+
+func (c *messageCodec) advanceLimit() (isAtEnd bool) {
+	if c.limit = c.size; !c.isDecoding && c.offset < c.size {
+		c.flushStage()
+		c.limit = min(c.offset+maxStagedBytes, c.size)
+	}
+	return c.offset >= c.size
+}
+
 // getEnd returns the offset that is size bytes ahead, or the end of the data.
 func (c *messageCodec) getEnd(size uint64) int {
 	return c.offset + int(min(size, uint64(max(c.size-c.offset, 0))))
 }
 
 func (c *messageCodec) codeSymbol(field column) (value byte) {
-	if c.offset >= c.size {
+	if c.isAtEnd() {
 		return 0
 	}
 	if c.isDecoding {
@@ -140,6 +161,41 @@ func (c *messageCodec) codeSymbol(field column) (value byte) {
 	}
 	c.offset++
 	return value
+}
+
+// codeSymbols is codeSymbol for count bytes.
+func (c *messageCodec) codeSymbols(field column, count byte) {
+	field %= columnSlotCount
+	switch offset := c.offsets[field]; {
+	case count > pairBytes || c.offset+int(count) > c.limit || c.isDecoding && offset+int(count) > len(c.columnReader.symbols[field]):
+		for range count {
+			c.codeSymbol(field)
+		}
+		return
+	case c.isDecoding:
+		*getPair(c.data, c.offset) = *getPair(c.columnReader.symbols[field], offset)
+		c.offsets[field] += int(count)
+	default:
+		*(*wordPair)(c.stagedSymbols[field][c.stagedCounts[field]%stageSize:]) = *getPair(c.data, c.offset)
+		c.stagedCounts[field] += uint32(count)
+	}
+	c.offset += int(count)
+}
+
+// codeHash is codeBytes for a SHA-256 in raw.
+func (c *messageCodec) codeHash() {
+	switch size := len(c.raw); {
+	case c.offset+sha256.Size > c.size || c.isDecoding && size < sha256.Size || !c.isDecoding && cap(c.raw)-size < sha256.Size:
+		c.codeBytes(&c.raw, c.getEnd(sha256.Size))
+		return
+	case c.isDecoding:
+		copyHash((*hash)(c.data[c.offset:]), (*hash)(c.raw))
+		c.raw = c.raw[sha256.Size:]
+	default:
+		c.raw = c.raw[:size+sha256.Size]
+		copyHash((*hash)(c.raw[size:]), (*hash)(c.data[c.offset:]))
+	}
+	c.offset += sha256.Size
 }
 
 // codeBytes codes the data up to end as part of store, which is raw or opaque.
@@ -158,97 +214,116 @@ func (c *messageCodec) codeBytes(store *[]byte, end int) {
 	c.offset = end
 }
 
-// codeVarint codes a varint as its difference from base. A value that equals guess takes one symbol.
-// With isNear, the difference may be negative.
-func (c *messageCodec) codeVarint(field column, base, guess uint64, isNear bool) uint64 {
-	if c.offset >= c.size {
+// codeVarint codes a varint that takes one symbol if it equals guess. With isNear, another is coded as its difference.
+func (c *messageCodec) codeVarint(field column, guess uint64, isNear bool) uint64 {
+	if c.isAtEnd() {
 		return 0
 	}
-	if c.isDecoding {
-		return c.decodeVarint(field, base, guess, isNear)
+	word := (*[wordBytes]byte)(c.data[c.offset : c.offset+wordBytes])
+	if !c.isDecoding {
+		value, lastIndex := decodeVarint(binary.LittleEndian.Uint64(word[:]))
+		end := c.offset + lastIndex + 1
+		if value < minVarints[lastIndex] || end > c.size {
+			if value, end = parseUint(c.data[:c.size], c.offset); end == failedOffset {
+				c.writeSymbol(field, symbolRawByte)
+				c.codeBytes(&c.raw, c.offset+1)
+				return 0
+			}
+		}
+		number := value
+		if isNear {
+			number = encodeZigzag(value - guess)
+		}
+		c.offset = end
+		c.writeGuess(field, number, value == guess)
+		return value
 	}
-	value, end := parseUint(c.data, c.offset)
-	switch {
-	case end == failedOffset:
-		c.writeSymbol(field, symbolRawByte)
-		c.codeBytes(&c.raw, c.offset+1)
-		return 0
-	case value == guess:
-		c.writeSymbol(field, 0)
-	case isNear:
-		c.writeNumber(field, encodeZigzag(value-base), 1)
-	default:
-		c.writeNumber(field, value, 1)
-	}
-	c.offset = end
-	return value
-}
-
-func (c *messageCodec) decodeVarint(field column, base, guess uint64, isNear bool) uint64 {
 	value := guess
 	if symbol := c.readSymbol(field); symbol == symbolRawByte {
 		c.codeBytes(&c.raw, c.offset+1)
 		return 0
 	} else if symbol > 0 {
-		if value = c.readNumber(symbol - 1); isNear {
-			value = base + decodeZigzag(value)
+		if value = c.readMantissa(symbol - 1); isNear {
+			value = guess + decodeZigzag(value)
 		}
 	}
-	c.offset += binary.PutUvarint(c.data[c.offset:], value)
+	if value >= 1<<maxShortBits {
+		c.offset += binary.PutUvarint(c.data[c.offset:], value)
+		return value
+	}
+	encoded, lastIndex := encodeVarint(value)
+	binary.LittleEndian.PutUint64(word[:], encoded)
+	c.offset += lastIndex + 1
 	return value
 }
 
 // codeUint codes a varint that equals guess or is unrelated to it.
 func (c *messageCodec) codeUint(field column, guess uint64) uint64 {
-	return c.codeVarint(field, 0, guess, false)
+	return c.codeVarint(field, guess, false)
 }
 
 // codeNearUint codes a varint that is close to *previous, and stores it there.
 func (c *messageCodec) codeNearUint(field column, previous *uint64) {
-	*previous = c.codeVarint(field, *previous, *previous, true)
+	*previous = c.codeVarint(field, *previous, true)
 }
 
 // codeSize codes the size of a byte string, and returns the offset of its end.
 func (c *messageCodec) codeSize(field column) (end int) { return c.getEnd(c.codeUint(field, 0)) }
 
+// copyEarlier copies earlier, which precedes the offset, to the offset. It may overwrite a wordPair after the copy.
+func (c *messageCodec) copyEarlier(earlier span) {
+	for index := 0; ; index += pairBytes {
+		*getPair(c.data, c.offset+index) = *getPair(c.data, earlier.start+index)
+		if index+pairBytes >= earlier.size {
+			return
+		}
+	}
+}
+
 // codeRepetition codes whether earlier, which precedes the offset, is repeated there, and then skips it.
-func (c *messageCodec) codeRepetition(field column, earlier []byte) (isRepeated bool) {
-	end := c.offset + len(earlier)
-	if len(earlier) == 0 || end > c.size {
+func (c *messageCodec) codeRepetition(field column, earlier span) (isRepeated bool) {
+	if earlier.size == 0 || c.offset+earlier.size > c.size || c.isAtEnd() {
 		return false
 	}
 	if c.isDecoding {
 		if isRepeated = c.readSymbol(field) != 0; isRepeated {
-			copy(c.data[c.offset:end], earlier)
+			c.copyEarlier(earlier)
 		}
 	} else {
-		isRepeated = string(c.data[c.offset:end]) == string(earlier)
+		isRepeated = getPrefixSize(c.data, span{start: c.offset, size: earlier.size}, earlier) == earlier.size
 		c.writeSymbol(field, flat.SelectFlag(isRepeated, 1))
 	}
 	if isRepeated {
-		c.offset = end
+		c.offset += earlier.size
 	}
 	return isRepeated
 }
 
+// getSpanSince returns the data from start to the offset.
+func (c *messageCodec) getSpanSince(start int) span {
+	return span{start: start, size: c.offset - start}
+}
+
 // codeText codes a byte for the size and that many bytes, as the size of the prefix that they share with *previous,
-// and the rest. It uses the three columns from sizeField on, and stores the bytes in *previous.
-func (c *messageCodec) codeText(sizeField column, previous *[]byte) {
+// and the rest. It uses the three columns from sizeField on, and stores the bytes' location in *previous.
+func (c *messageCodec) codeText(sizeField column, previous *span) {
 	end := c.getEnd(uint64(c.codeSymbol(sizeField)))
-	text, prefixField, textField := c.data[c.offset:end], sizeField+1, sizeField+2
+	text := span{start: c.offset, size: end - c.offset}
 	if c.isDecoding {
-		prefixSize := int(c.readSymbol(prefixField))
-		rest := c.symbols[textField][c.offsets[textField]:]
-		if prefixSize > min(len(text), len(*previous)) || len(text)-prefixSize > len(rest) {
+		prefixSize, textField := int(c.readSymbol(sizeField+1)), (sizeField+2)%columnSlotCount
+		symbols, start, restSize := c.columnReader.symbols[textField], c.offsets[textField], text.size-prefixSize
+		if prefixSize > min(text.size, previous.size) || start+restSize > len(symbols) {
 			c.hasFailed = true
 			return
 		}
-		copy(text, (*previous)[:prefixSize])
-		c.offsets[textField] += copy(text[prefixSize:], rest)
+		c.copyEarlier(span{start: previous.start, size: prefixSize})
+		c.offsets[textField] += restSize
+		*getPair(c.data, c.offset+prefixSize) = *getPair(symbols, start)
+		if restSize > pairBytes {
+			copy(c.data[c.offset+prefixSize:end], symbols[start:])
+		}
 	} else {
-		prefixSize := getPrefixSize(text, *previous)
-		c.writeSymbol(prefixField, byte(prefixSize))
-		c.symbols[textField] = append(c.symbols[textField], text[prefixSize:]...)
+		c.writeText(sizeField+1, c.data, text, *previous)
 	}
 	*previous, c.offset = text, end
 }

@@ -1,6 +1,6 @@
 package columnar
 
-import "encoding/binary"
+import "math/bits"
 
 // The symbols of a dictionary's index column. A number from firstIndexSymbol on is a distance from the newest entry.
 const (
@@ -10,8 +10,8 @@ const (
 	symbolLastText
 	firstIndexSymbol
 
-	// dictionarySlotBits is not part of the stored format.
-	dictionarySlotBits = 13
+	// These are not part of the stored format. A slot has the low slotIndexBits of an entry's index, and a tag above them.
+	dictionarySlotBits, slotIndexBits = 13, 20
 )
 
 // dictionary holds the texts of one kind that a block has had so far. Entry 0 is no text.
@@ -19,95 +19,104 @@ type dictionary struct {
 	indexField, sizeField column
 	entries               []dictionaryEntry
 	lastIndex             uint32
-	lastNewText           []byte
-	// slots lead the encoder from a hash to an entry. One that an earlier block has left fails the comparison.
+	lastNewText           span
+	// slots lead the encoder from a hash to an entry. The tag rules out most new texts without a second cache miss, and
+	// one that an earlier block has left fails the comparison.
 	slots [1 << dictionarySlotBits]uint32
 }
 
 // dictionaryEntry locates a text, with the byte for its size, in the data.
 type dictionaryEntry struct {
-	start, end, successor uint32
+	// low and high are its first wordPair, which only the encoder sets.
+	low, high              uint64
+	start, size, successor uint32
 }
 
 func (d *dictionary) resetDictionary(indexField, sizeField column) {
 	d.indexField, d.sizeField = indexField, sizeField
-	d.entries, d.lastIndex, d.lastNewText = append(d.entries[:0], dictionaryEntry{}), 0, nil
+	d.entries, d.lastIndex, d.lastNewText = append(d.entries[:0], dictionaryEntry{}), 0, span{}
 }
 
-func (d *dictionary) getSlot(text []byte) *uint32 {
-	const multiplier = 0x9e3779b97f4a7c15
-	var hash uint64
-	for ; len(text) > wordBytes; text = text[wordBytes:] {
-		hash = (hash ^ binary.LittleEndian.Uint64(text)) * multiplier
-	}
-	var word uint64
-	if cap(text) >= wordBytes {
-		word = binary.LittleEndian.Uint64(text[:wordBytes]) & (1<<uint(8*len(text)) - 1)
-	}
-	return &d.slots[(hash^word)*multiplier>>(64-dictionarySlotBits)]
-}
+func (e *dictionaryEntry) getSpan() span { return span{start: int(e.start), size: int(e.size)} }
 
 // codeName is codeText for a text that is likely to be repeated.
 func (c *messageCodec) codeName(d *dictionary) {
-	if c.offset >= c.size {
+	if c.isAtEnd() {
 		return
 	}
 	var index uint32
+	var low, high uint64
 	if c.isDecoding {
 		index = c.decodeNameIndex(d)
 	} else {
-		index = c.encodeNameIndex(d)
+		index, low, high = c.encodeNameIndex(d)
 	}
 	if index == 0 {
 		start := c.offset
 		c.codeText(d.sizeField, &d.lastNewText)
 		index = uint32(len(d.entries))
-		d.entries = append(d.entries, dictionaryEntry{start: uint32(start), end: uint32(c.offset)})
-	} else {
-		c.offset += int(d.entries[index].end - d.entries[index].start)
+		d.entries = append(d.entries, dictionaryEntry{low: low, high: high, start: uint32(start), size: uint32(c.offset - start)})
 	}
 	if index != d.lastIndex {
 		d.entries[d.lastIndex].successor, d.lastIndex = index, index
 	}
 }
 
-// encodeNameIndex returns the entry of the text at the offset, or 0 if it is new.
-func (c *messageCodec) encodeNameIndex(d *dictionary) uint32 {
-	text := c.data[c.offset:c.getEnd(1+uint64(c.data[c.offset]))]
-	slot, count := d.getSlot(text), uint32(len(d.entries))
-	switch index := *slot; {
-	case index >= count || string(c.data[d.entries[index].start:d.entries[index].end]) != string(text):
-		*slot = count
-		c.writeSymbol(d.indexField, symbolNewText)
-		return 0
-	case index == d.entries[d.lastIndex].successor:
-		c.writeSymbol(d.indexField, symbolSuccessor)
-	case index == d.lastIndex:
-		c.writeSymbol(d.indexField, symbolLastText)
-	default:
-		c.writeNumber(d.indexField, uint64(count-index), firstIndexSymbol)
+// encodeNameIndex returns the first wordPair of the text at the offset, and 0 if it is new. Otherwise it returns its
+// entry and skips it.
+func (c *messageCodec) encodeNameIndex(d *dictionary) (index uint32, low, high uint64) {
+	const multiplier = 0x9e3779b97f4a7c15
+	head := getPair(c.data, c.offset)
+	text := span{start: c.offset, size: min(1+int(head[0]), c.size-c.offset)}
+	low, high = head.loadPrefix(text.size)
+	sum := low*multiplier + high*(multiplier>>1|1)
+	for offset := pairBytes; offset < text.size; offset += pairBytes {
+		nextLow, nextHigh := getPair(c.data, text.start+offset).loadPrefix(text.size - offset)
+		sum = ((sum^nextLow)*multiplier ^ nextHigh) * multiplier
 	}
-	return *slot
+	slot, entries := &d.slots[sum>>(64-dictionarySlotBits)], d.entries
+	tag := uint32(sum>>32) << slotIndexBits
+	if index = *slot ^ tag; index >= min(uint32(len(entries)), 1<<slotIndexBits) || entries[index].low != low ||
+		entries[index].high != high || int(entries[index].size) != text.size ||
+		text.size > pairBytes && getPrefixSize(c.data, text, entries[index].getSpan()) < text.size {
+		*slot = tag | uint32(len(entries))%(1<<slotIndexBits)
+		c.writeSymbol(d.indexField, symbolNewText)
+		return 0, low, high
+	}
+	distance := uint64(len(entries)) - uint64(index)
+	symbol := firstIndexSymbol + bits.Len64(distance)
+	if index == d.lastIndex {
+		symbol, distance = symbolLastText, 0
+	}
+	if index == entries[d.lastIndex].successor {
+		symbol, distance = symbolSuccessor, 0
+	}
+	c.writeSymbol(d.indexField, byte(symbol))
+	c.writeMantissa(distance)
+	c.offset += text.size
+	return index, low, high
 }
 
 // decodeNameIndex is the inverse of encodeNameIndex, and copies the entry's text to the offset.
 func (c *messageCodec) decodeNameIndex(d *dictionary) uint32 {
-	index, count := uint64(d.lastIndex), uint64(len(d.entries))
-	switch symbol := c.readSymbol(d.indexField); symbol {
-	case symbolNewText:
+	symbol, count := c.readSymbol(d.indexField), uint64(len(d.entries))
+	if symbol == symbolNewText {
 		return 0
-	case symbolSuccessor:
-		index = uint64(d.entries[d.lastIndex].successor)
-	case symbolLastText:
-	default:
-		index = count - c.readNumber(symbol-firstIndexSymbol)
 	}
-	if index < count {
-		text := c.data[d.entries[index].start:d.entries[index].end]
-		if copy(c.data[c.offset:c.size], text) == len(text) {
-			return uint32(index)
-		}
+	index := count - c.readMantissa(byte(max(int(symbol)-firstIndexSymbol, 0)))
+	successor, lastIndex := uint64(d.entries[d.lastIndex].successor), uint64(d.lastIndex)
+	if symbol == symbolSuccessor {
+		index = successor
 	}
-	c.hasFailed = true
-	return 0
+	if symbol == symbolLastText {
+		index = lastIndex
+	}
+	if index >= count || c.offset+int(d.entries[index].size) > c.size {
+		c.hasFailed = true
+		return 0
+	}
+	text := d.entries[index].getSpan()
+	c.copyEarlier(text)
+	c.offset += text.size
+	return uint32(index)
 }

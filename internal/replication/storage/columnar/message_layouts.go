@@ -1,7 +1,5 @@
 package columnar
 
-import "crypto/sha256"
-
 // Layout describes the data of a message block up to an offset. The layouts are stored formats. They mirror package
 // wire as of version 7, but do not follow its changes: a block must always be decoded as it was encoded.
 type Layout func(c *messageCodec, end int)
@@ -56,7 +54,7 @@ func IsOutcomeBatch(data []byte) bool { return len(data) > 0 && data[0] == forma
 // predictions hold the last value of each field.
 type predictions struct {
 	// swap has a command's submission ID and terms, and schedule the end of its terms or of an outcome's.
-	swap, schedule, submissionID, postedID []byte
+	swap, schedule, submissionID, postedID span
 	amount, deadlineMS, waitUntilMS        uint64
 	// notAfterMS is indexed by whether a claim is a follow-up.
 	notAfterMS                   [2]uint64
@@ -155,8 +153,6 @@ func (c *messageCodec) codePayload(end int) {
 	c.codeBytes(&c.opaque, end)
 }
 
-func (c *messageCodec) codeHash() { c.codeBytes(&c.raw, c.getEnd(sha256.Size)) }
-
 func (c *messageCodec) codeOpaqueString() { c.codeBytes(&c.opaque, c.codeSize(columnSmallValue)) }
 
 func (c *messageCodec) codeSubmissionID() { c.codeText(columnSubmissionIDSize, &c.submissionID) }
@@ -204,13 +200,11 @@ func (c *messageCodec) codeSwap() {
 	c.codeSubmissionID()
 	c.codeHash()
 	c.codeSymbol(columnWaitDeadline) // The attempt is nearly always 0, like this column's other symbols.
-	for range c.codeSymbol(columnHopCount) {
-		c.codeSymbol(columnLedger)
-	}
+	c.codeSymbols(columnLedger, c.codeSymbol(columnHopCount))
 	c.amount = c.codeUint(columnMoney, c.amount)
 	c.codeNearUint(columnDeadline, &c.deadlineMS)
 	c.codeSchedule(3) // The stagger, the lease and the business date.
-	c.swap = c.data[start:c.offset]
+	c.swap = c.getSpanSince(start)
 }
 
 // codeSchedule codes fieldCount varints that seldom change.
@@ -222,7 +216,7 @@ func (c *messageCodec) codeSchedule(fieldCount int) {
 	for range fieldCount {
 		c.codeUint(columnElapsed, 0)
 	}
-	c.schedule = c.data[start:c.offset]
+	c.schedule = c.getSpanSince(start)
 }
 
 // codeAllocations codes those of one leg, and returns their sum, which is expected to be amount.
@@ -268,7 +262,7 @@ func (c *messageCodec) codeOutcome() {
 	const statusBytes = 3 // The status, the reason and the blocking leg.
 	if start := c.offset; !c.codeRepetition(columnIsSameSwap, c.swap) {
 		c.codeBytes(&c.opaque, c.getEnd(statusBytes))
-		c.swap = c.data[start:c.offset]
+		c.swap = c.getSpanSince(start)
 	}
 	c.codeSymbol(columnKind) // The legs that are set off.
 	c.codeHash()

@@ -78,6 +78,19 @@ func TestChangedMessagesAreKept(t *testing.T) {
 	}
 }
 
+// Each byte of these messages becomes a symbol or a number, which fills the stage fastest.
+func TestDensestMessagesAreKept(t *testing.T) {
+	t.Parallel()
+	const size = 5 * stageSize
+	for value := range 256 {
+		filler := bytes.Repeat([]byte{byte(value)}, size)
+		update := append(binary.AppendUvarint([]byte{tagReveals}, size), filler...)
+		requireRoundTrip(t, encodeRequests(
+			append([]byte{formatCommands, 1}, filler...), append([]byte{formatWrites, 0, 0, 1}, filler...),
+			append([]byte{formatOutcomes}, filler...), appendString([]byte{tagDriverUpdate}, update)), RequestLayout)
+	}
+}
+
 func TestChangedMessageBlockIsRefused(t *testing.T) {
 	t.Parallel()
 	sample := buildSample(30)

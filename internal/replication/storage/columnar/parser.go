@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // failedOffset is beyond any data, so every read at it fails again.
@@ -14,27 +13,8 @@ const failedOffset = math.MaxInt / 2
 // The functions of this file are the inverse of those of row.go, and accept only what those reproduce byte for byte.
 // Each takes an offset in data, and returns the offset after what it has read, or failedOffset.
 
-// parseUint decodes a varint of up to 8 bytes without a branch on its length, which varies at random.
+// parseUint accepts only the shortest form.
 func parseUint(data []byte, offset int) (value uint64, end int) {
-	if uint(offset)+wordBytes > uint(len(data)) {
-		return parseLongUint(data, offset)
-	}
-	word := binary.LittleEndian.Uint64(data[offset : offset+wordBytes : offset+wordBytes])
-	lastBits := ^word & 0x8080808080808080
-	if lastBits == 0 {
-		return parseLongUint(data, offset)
-	}
-	lastShift := uint(bits.TrailingZeros64(lastBits)) & 56
-	word &= lastBits ^ (lastBits - 1)
-	if (word|1)>>lastShift == 0 {
-		return 0, failedOffset // The last byte only pads.
-	}
-	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-	return word&0x0fffffff | word>>32<<28, offset + int(lastShift/8) + 1
-}
-
-func parseLongUint(data []byte, offset int) (value uint64, end int) {
 	value, size := binary.Uvarint(data[min(offset, len(data)):])
 	if size <= 0 || size > 1 && data[offset+size-1] == 0 {
 		return 0, failedOffset
@@ -65,24 +45,39 @@ func parseString(data []byte, offset int) (value []byte, end int) {
 	return parseBytes(data, offset, size)
 }
 
-// parsedRecord is a journal record of kindObligation or kindLeg.
-type parsedRecord struct {
-	// start and end are its offsets in the batch.
-	start, end int
-	isChange   bool
-	change     change
-	leg
-	terms
-	// hash is a claim's secret, or else the hashlock. hashlock is set for a claim.
-	hash, hashlock *hash
-	// obligations has the obligation of a change, or the allocations of a leg.
-	obligations []obligation
+// parsedObligation is an obligation without pointers.
+type parsedObligation struct {
+	id, suffix                     span
+	amount                         uint64
+	parts                          amountParts
+	sequence, ageMS, paymentCursor uint64
+	flags, extraFlags              byte
 }
 
-// parser reads the records of a batch, a window at a time.
+// parsedLeg is a journal record of kindLeg.
+type parsedLeg struct {
+	leg
+	terms
+	// hash is a claim's secret, or else the hashlock.
+	hash        hash
+	allocations [maxShortCount]parsedObligation
+}
+
+func (l *parsedLeg) getAllocations() []parsedObligation {
+	return l.allocations[:l.getObligationCount()]
+}
+
+// parser reads one record at a time from a buffer with slackBytes. Its methods may read beyond the record, but each
+// starts within it. They return the offset after what they have read, which the caller compares with the record's end.
 type parser struct {
-	records     []parsedRecord
-	obligations []obligation
+	data []byte
+	// end is that of the record.
+	end int
+	// hasFailed is set by a field that the decoder would not reproduce.
+	hasFailed bool
+	leg       parsedLeg
+	change    change
+	changed   parsedObligation
 }
 
 // skipBatchHeader returns the offset of the first record of batch.
@@ -97,124 +92,139 @@ func skipBatchHeader(batch []byte) (offset int) {
 	return offset
 }
 
-// parseWindow replaces p.records with up to windowSize from offset on. It leaves out those that stay opaque.
-func (p *parser) parseWindow(batch []byte, offset int, timeMS uint64) (end int) {
-	p.records, p.obligations = slices.Grow(p.records[:0], windowSize), p.obligations[:0]
-	for offset < len(batch) && len(p.records) < windowSize {
-		kind := batch[offset]
-		body, end := parseString(batch, offset+1)
-		record := &p.records[:len(p.records)+1][len(p.records)]
-		record.start, record.end, record.isChange = offset, end, kind == kindObligation
-		offset = end
-		if end == failedOffset {
-			break
-		}
-		// The parts read beyond the body, so that they can load whole words.
-		if kind == kindObligation && p.parseChange(batch, end-len(body), record) == end ||
-			kind == kindLeg && p.parseLeg(batch, end-len(body), record, timeMS) == end {
-			p.records = p.records[:len(p.records)+1]
-		}
+// parseUint takes and returns an offset in w. No caller reads enough varints from one window to wrap it around.
+func (p *parser) parseUint(w *window, offset uint8) (value uint64, end uint8) {
+	value, lastIndex := decodeVarint(w.loadWord(offset))
+	if value < minVarints[lastIndex] {
+		return p.parseLongUint(w, offset)
 	}
-	return offset
+	return value, offset + uint8(lastIndex) + 1
 }
 
-// allocateObligations returns count zero elements.
-func (p *parser) allocateObligations(count int) []obligation {
-	p.obligations = append(p.obligations, make([]obligation, count)...)
-	return p.obligations[len(p.obligations)-count:]
+// parseShortUint is a faster parseUint for a varint that seldom exceeds 4 bytes.
+func (p *parser) parseShortUint(w *window, offset uint8) (value uint64, end uint8) {
+	word := uint32(w.loadWord(offset))
+	lastBits := ^word & (continuationBits >> 32)
+	lastIndex := bits.TrailingZeros32(lastBits) >> 3
+	word &= (lastBits - 1) &^ (continuationBits >> 32)
+	word -= word & 0x7f007f00 >> 1
+	value = uint64(uint32(uint16(word)) | word>>16<<14)
+	if value < minVarints[lastIndex] {
+		return p.parseLongUint(w, offset)
+	}
+	return value, offset + uint8(lastIndex) + 1
 }
 
-func (p *parser) parseLeg(data []byte, offset int, r *parsedRecord, timeMS uint64) (end int) {
-	r.payer, offset = parseUint(data, offset)
-	r.payee, offset = parseUint(data, offset)
-	r.number, offset = parseUint(data, offset)
-	if offset+3 > len(data) {
-		return failedOffset
+//go:noinline
+func (p *parser) parseLongUint(w *window, offset uint8) (value uint64, end uint8) {
+	value, size := parseUint(w[offset:], 0)
+	if size == failedOffset {
+		p.hasFailed = true
+		return 0, offset
 	}
-	r.states, r.position, r.cause = data[offset], data[offset+1], data[offset+2]
-	r.amount, offset = parseUint(data, offset+3)
-	r.payerBalance, offset = parseUint(data, offset)
-	r.payerReserved, offset = parseUint(data, offset)
-	r.payeeBalance, offset = parseUint(data, offset)
-	if offset+sha256.Size > len(data) || r.position&flagLegExtra != 0 || r.getObligationCount() == maxShortCount {
-		return failedOffset
+	return value, offset + uint8(size)
+}
+
+// parseLeg fills p.leg from the body at start, and reports whether the decoder reproduces that.
+func (p *parser) parseLeg(start, end int, timeMS uint64) (isValid bool) {
+	r, w := &p.leg, getWindow(p.data, start)
+	var offset uint8
+	p.end, p.hasFailed = end, false
+	r.payer, offset = p.parseShortUint(w, 0)
+	r.payee, offset = p.parseShortUint(w, offset)
+	r.number, offset = p.parseShortUint(w, offset)
+	r.states, r.position, r.cause = w[offset], w[offset+1], w[offset+2]
+	if r.position&flagLegExtra != 0 || r.getObligationCount() == maxShortCount {
+		return false
 	}
-	r.hash, r.nettableChange, offset = (*hash)(data[offset:]), 0, offset+sha256.Size
+	r.amount, offset = p.parseUint(w, offset+3)
+	r.payerBalance, offset = p.parseUint(w, offset)
+	r.payerReserved, offset = p.parseUint(w, offset)
+	r.payeeBalance, offset = p.parseUint(w, offset)
+	copyHash(&r.hash, (*hash)(w[offset:]))
+	offset += sha256.Size
 	if !r.isClaimed() {
-		r.nettableChange, offset = parseUint(data, offset)
+		r.nettableChange, offset = p.parseUint(w, offset)
 	}
-	// A leg that ends the batch within a word of its ledgers stays opaque.
-	if offset+len(r.ledgers) > len(data) {
-		return failedOffset
-	}
-	ledgers := binary.LittleEndian.Uint64(data[offset:]) & (math.MaxUint64 >> (64 - 8*r.getHopCount()))
-	binary.LittleEndian.PutUint64(r.ledgers[:], ledgers)
-	timeout, offset := parseUint(data, offset+r.getHopCount())
-	var lockedAgeMS uint64
+	binary.LittleEndian.PutUint64(r.ledgers[:], w.loadWord(offset)&pairMasks[r.getHopCount()][0])
+	timeout, offset := p.parseShortUint(w, offset+uint8(r.getHopCount()))
+	r.timeoutMS, r.lockedAtMS = timeMS+decodeZigzag(timeout), timeMS
 	if r.position&flagLockedNow == 0 {
-		lockedAgeMS, offset = parseUint(data, offset)
+		var lockedAgeMS uint64
+		lockedAgeMS, offset = p.parseShortUint(w, offset)
+		r.lockedAtMS -= lockedAgeMS
 	}
-	r.timeoutMS, r.lockedAtMS = timeMS+decodeZigzag(timeout), timeMS-lockedAgeMS
-	r.obligations = p.allocateObligations(r.getObligationCount())
-	return parseAllocations(data, offset, r.obligations, r.amount)
+	return p.parseAllocations(start+int(offset), r.getAllocations(), r.amount) == end && !p.hasFailed
 }
 
-func parseAllocations(data []byte, offset int, allocations []obligation, amount uint64) (end int) {
+func (p *parser) parseAllocations(offset int, allocations []parsedObligation, amount uint64) (end int) {
 	for index := range allocations {
 		allocation := &allocations[index]
 		allocation.amount = amount
-		if index < len(allocations)-1 {
-			allocation.amount, offset = parseUint(data, offset)
-			amount -= allocation.amount
+		if index < len(allocations)-1 && offset < p.end {
+			var size uint8
+			allocation.amount, size = p.parseUint(getWindow(p.data, offset), 0)
+			amount, offset = amount-allocation.amount, offset+int(size)
 		}
-		offset = parseObligation(data, offset, allocation, false)
+		offset = p.parseObligation(offset, allocation, false)
 	}
 	return offset
 }
 
-func (p *parser) parseChange(data []byte, offset int, r *parsedRecord) (end int) {
-	c := &r.change
-	r.obligations = p.allocateObligations(1)
-	c.debtor, offset = parseUint(data, offset)
-	c.creditor, offset = parseUint(data, offset)
-	c.action, offset = parseByte(data, offset)
-	r.obligations[0].amount, offset = parseUint(data, offset)
-	c.nettableChange, offset = parseUint(data, offset)
-	if c.action&flagChangeExtra != 0 {
-		return failedOffset
-	}
-	return parseObligation(data, offset, &r.obligations[0], true)
+// parseChange is parseLeg for p.change and p.changed.
+func (p *parser) parseChange(start, end int) (isValid bool) {
+	c, w := &p.change, getWindow(p.data, start)
+	var offset uint8
+	p.end, p.hasFailed = end, false
+	c.debtor, offset = p.parseShortUint(w, 0)
+	c.creditor, offset = p.parseShortUint(w, offset)
+	c.action = w[offset]
+	p.changed.amount, offset = p.parseUint(w, offset+1)
+	c.nettableChange, offset = p.parseUint(w, offset)
+	return c.action&flagChangeExtra == 0 && p.parseObligation(start+int(offset), &p.changed, true) == end && !p.hasFailed
 }
 
-func parseObligation(data []byte, offset int, o *obligation, isComplete bool) (end int) {
-	o.id, offset = parseString(data, offset)
-	o.flags, offset = parseByte(data, offset)
-	if len(o.id) > math.MaxUint8 {
+func (p *parser) parseObligation(start int, o *parsedObligation, isComplete bool) (end int) {
+	if start >= p.end {
 		return failedOffset
 	}
-	for partIndex := range o.parts {
-		if o.flags>>(2*partIndex)&codeMask == codeExplicit {
-			o.parts[partIndex], offset = parseUint(data, offset)
-		}
+	o.id = span{start: start + 1, size: int(p.data[start])}
+	if o.id.size >= 0x80 {
+		// The second byte of the size must be its highest bit.
+		o.id.start, p.hasFailed = start+2, p.hasFailed || p.data[start+1] != 1
 	}
-	if isComplete || o.flags&flagClosed != 0 {
-		o.sequence, offset = parseUint(data, offset)
-		o.ageMS, offset = parseUint(data, offset)
+	start = o.id.start + o.id.size
+	w, offset := getWindow(p.data, start), uint8(1)
+	flags := w[0]
+	o.flags, o.parts[0] = flags, getImpliedPart(flags, 0, o.amount)
+	o.parts[1], o.parts[2] = getImpliedPart(flags, 1, o.amount), getImpliedPart(flags, 2, o.amount)
+	if isPartExplicit(flags, 0) {
+		o.parts[0], offset = p.parseUint(w, offset)
 	}
-	if o.flags&flagObligationExtra == 0 {
-		return offset
+	if isPartExplicit(flags, 1) {
+		o.parts[1], offset = p.parseUint(w, offset)
 	}
-	o.extraFlags, offset = parseByte(data, offset)
+	if isPartExplicit(flags, 2) {
+		o.parts[2], offset = p.parseUint(w, offset)
+	}
+	if isComplete || flags&flagClosed != 0 {
+		o.sequence, offset = p.parseShortUint(w, offset)
+		o.ageMS, offset = p.parseShortUint(w, offset)
+	}
+	if flags&flagObligationExtra == 0 {
+		return start + int(offset)
+	}
+	o.extraFlags, offset = w[offset], offset+1
 	if o.extraFlags&flagPreviousPayment != 0 {
-		o.paymentCursor, offset = parseUint(data, offset)
+		o.paymentCursor, offset = p.parseShortUint(w, offset)
 	}
 	if o.extraFlags&(flagAmended|flagAttributes) == 0 {
-		return offset
+		return start + int(offset)
 	}
-	return parseSuffix(data, offset, o)
+	return parseSuffix(p.data[:p.end], start+int(offset), o)
 }
 
-func parseSuffix(data []byte, start int, o *obligation) (end int) {
+func parseSuffix(data []byte, start int, o *parsedObligation) (end int) {
 	end = start
 	if o.extraFlags&flagAmended != 0 {
 		_, end = parseUint(data, end)
@@ -234,6 +244,6 @@ func parseSuffix(data []byte, start int, o *obligation) (end int) {
 	if end == failedOffset || end-start > math.MaxUint8 {
 		return failedOffset
 	}
-	o.suffix = data[start:end]
+	o.suffix = span{start: start, size: end - start}
 	return end
 }

@@ -56,13 +56,20 @@ type obligation struct {
 	flags, extraFlags              byte
 }
 
-// isPartExplicit reports whether the part at partIndex is stored. Otherwise it sets the part.
-func (o *obligation) isPartExplicit(partIndex int) bool {
-	code := o.flags >> (2 * partIndex) & codeMask
-	if code != codeExplicit {
-		o.parts[partIndex] = uint64(code&codeReference) * o.amount
-	}
-	return code == codeExplicit
+// isPartExplicit reports whether an obligation with flags stores the part at partIndex.
+func isPartExplicit(flags byte, partIndex uint) bool {
+	return flags>>(2*partIndex)&codeMask == codeExplicit
+}
+
+// getImpliedPart returns a part that is not explicit.
+func getImpliedPart(flags byte, partIndex uint, amount uint64) uint64 {
+	return uint64(flags>>(2*partIndex)&codeReference) * amount
+}
+
+// setImpliedPart sets the part at partIndex, and reports whether that is its value. Otherwise the part is explicit.
+func (o *obligation) setImpliedPart(partIndex uint) bool {
+	o.parts[partIndex] = getImpliedPart(o.flags, partIndex, o.amount)
+	return !isPartExplicit(o.flags, partIndex)
 }
 
 type change struct {
@@ -114,7 +121,7 @@ func appendChange(body []byte, c *change, changed *obligation) []byte {
 func appendObligation(body []byte, o *obligation, isComplete bool) []byte {
 	body = append(appendString(body, o.id), o.flags)
 	for partIndex, part := range &o.parts {
-		if o.flags>>(2*partIndex)&codeMask == codeExplicit {
+		if isPartExplicit(o.flags, uint(partIndex)) {
 			body = appendUints(body, part)
 		}
 	}

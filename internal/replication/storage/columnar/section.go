@@ -1,10 +1,6 @@
 package columnar
 
-import (
-	"bytes"
-	"encoding/binary"
-	"math/bits"
-)
+import "bytes"
 
 // The caches of a section are direct-mapped. Their sizes are part of the stored format.
 const (
@@ -17,6 +13,31 @@ type cachedAccount struct {
 	key, balance, reserved uint64
 }
 
+type accountCache [accountCacheSize]cachedAccount
+
+// findAccount returns the entry of an account, which has initialBalance if the section has no record of it.
+func (c *accountCache) findAccount(number, initialBalance uint64) *cachedAccount {
+	account := &c[number%accountCacheSize]
+	balance, reserved := account.balance, account.reserved
+	if account.key != number+1 {
+		balance, reserved = initialBalance, 0
+	}
+	account.key, account.balance, account.reserved = number+1, balance, reserved
+	return account
+}
+
+// hashParties returns the key and the index of the cachedPair of l.
+func hashParties(l *leg) (key, index uint64) {
+	const multiplier = 0x9e3779b97f4a7c15
+	key = (l.payer<<32 ^ l.payee) * multiplier
+	return key, key >> (64 - pairCacheBits)
+}
+
+// guessFreePart assumes that the sum of the parts has not changed.
+func guessFreePart(parts, earlier *amountParts) uint64 {
+	return earlier[0] + earlier[1] + earlier[2] - parts[0] - parts[1]
+}
+
 // cachedPair holds the last allocation of the last leg between two parties.
 type cachedPair struct {
 	// key is a hash of the payer and the payee.
@@ -25,9 +46,9 @@ type cachedPair struct {
 	parts amountParts
 }
 
-// section predicts each field from the section's earlier records, and codes the difference.
+// section predicts each field from the section's earlier records, and reads the difference.
 type section struct {
-	columns
+	columnReader
 	// These are the last values of their fields.
 	id, suffix                     []byte
 	payee, sequence, paymentCursor uint64
@@ -39,7 +60,7 @@ type section struct {
 // legSection is a section of locks or of claims.
 type legSection struct {
 	section
-	accounts [accountCacheSize]cachedAccount
+	accounts accountCache
 	pairs    [1 << pairCacheBits]cachedPair
 	// nextLockIndexes holds, by distance, the index after the lock of the last claim.
 	nextLockIndexes [maxDistance + 1]uint32
@@ -54,36 +75,10 @@ func (s *legSection) resetSection() {
 
 func (s *section) resetSection() {
 	s.resetColumns()
-	*s = section{columns: s.columns}
+	*s = section{columnReader: s.columnReader}
 }
 
-// codeText codes a text of at most 255 bytes as the size of the prefix that it shares with previous, and the rest.
-func (s *section) codeText(value *[]byte, previous []byte) {
-	if s.isDecoding {
-		*value = s.readText(previous)
-		return
-	}
-	text, prefixSize := *value, getPrefixSize(*value, previous)
-	s.writeSymbol(columnTextSize, byte(len(text)))
-	s.writeSymbol(columnPrefixSize, byte(prefixSize))
-	s.symbols[columnText] = append(s.symbols[columnText], text[prefixSize:]...)
-}
-
-// getPrefixSize returns the number of leading bytes that left and right share. It reads their spare capacity too.
-func getPrefixSize(left, right []byte) (size int) {
-	limit := min(len(left), len(right))
-	for ; size < limit && size+wordBytes <= min(cap(left), cap(right)); size += wordBytes {
-		difference := binary.LittleEndian.Uint64(left[size:size+wordBytes]) ^ binary.LittleEndian.Uint64(right[size:size+wordBytes])
-		if difference != 0 {
-			return min(size+bits.TrailingZeros64(difference)/8, limit)
-		}
-	}
-	for size < limit && left[size] == right[size] {
-		size++
-	}
-	return min(size, limit)
-}
-
+// readText reads a text of at most 255 bytes: its size, that of the prefix that it shares with previous, and the rest.
 func (s *section) readText(previous []byte) []byte {
 	const allocationBytes = 16 << 10
 	size, prefixSize := int(s.readSymbol(columnTextSize)), int(s.readSymbol(columnPrefixSize))
@@ -103,108 +98,100 @@ func (s *section) readText(previous []byte) []byte {
 	return text
 }
 
-// codeState codes the fields of o other than its ID and its amount. earlier is a previous state of it, or zero.
-func (s *section) codeState(o *obligation, earlier *amountParts, isComplete bool) {
-	s.codeByte(columnFlags, &o.flags)
-	if o.isPartExplicit(0) {
-		s.codeBalance(columnPending, &o.parts[0], earlier[0], o.amount)
+// readState reads the fields of o other than its ID and its amount. earlier is a previous state of it, or zero.
+func (s *section) readState(o *obligation, earlier *amountParts, isComplete bool) {
+	o.flags = s.readSymbol(columnFlags)
+	if !o.setImpliedPart(0) {
+		o.parts[0] = s.readBalance(columnPending, earlier[0], o.amount)
 	}
-	if o.isPartExplicit(1) {
-		s.codeBalance(columnSettled, &o.parts[1], earlier[1], o.amount)
+	if !o.setImpliedPart(1) {
+		o.parts[1] = s.readBalance(columnSettled, earlier[1], o.amount)
 	}
-	if o.isPartExplicit(2) {
-		total := earlier[0] + earlier[1] + earlier[2]
-		s.codeGuess(columnFree, &o.parts[2], total-o.parts[0]-o.parts[1])
+	if !o.setImpliedPart(2) {
+		o.parts[2] = s.readGuess(columnFree, guessFreePart(&o.parts, earlier))
 	}
 	if isComplete || o.flags&flagClosed != 0 {
-		s.codeDifference(columnSequence, &o.sequence, s.sequence)
-		s.codeNumber(columnAge, &o.ageMS)
+		o.sequence = s.readDifference(columnSequence, s.sequence)
+		o.ageMS = s.readNumber(columnAge)
 		s.sequence = o.sequence
 	}
 	if o.flags&flagObligationExtra == 0 {
 		return
 	}
-	s.codeByte(columnExtraFlags, &o.extraFlags)
+	o.extraFlags = s.readSymbol(columnExtraFlags)
 	if o.extraFlags&flagPreviousPayment != 0 {
-		s.codeDifference(columnPaymentCursor, &o.paymentCursor, s.paymentCursor)
+		o.paymentCursor = s.readDifference(columnPaymentCursor, s.paymentCursor)
 		s.paymentCursor = o.paymentCursor
 	}
 	if o.extraFlags&(flagAmended|flagAttributes) != 0 {
-		s.codeText(&o.suffix, s.suffix)
+		o.suffix = s.readText(s.suffix)
 		s.suffix = o.suffix
 	}
 }
 
-func (s *section) codeChange(c *change, changed *obligation) {
-	s.codeNumber(columnPayer, &c.debtor)
-	s.codeNumber(columnPayee, &c.creditor)
-	s.codeByte(columnStates, &c.action)
-	s.codeNumber(columnAmount, &changed.amount)
-	s.codeNumber(columnNettableChange, &c.nettableChange)
-	s.codeText(&changed.id, s.id)
-	s.codeState(changed, &amountParts{}, true)
+func (s *section) readChange(c *change, changed *obligation) {
+	c.debtor = s.readNumber(columnPayer)
+	c.creditor = s.readNumber(columnPayee)
+	c.action = s.readSymbol(columnStates)
+	changed.amount = s.readNumber(columnAmount)
+	c.nettableChange = s.readNumber(columnNettableChange)
+	changed.id = s.readText(s.id)
+	s.readState(changed, &amountParts{}, true)
 	s.id = changed.id
 }
 
-func (s *legSection) codeFlags(l *leg) {
-	s.codeByte(columnStates, &l.states)
-	s.codeByte(columnPosition, &l.position)
-	s.codeByte(columnCause, &l.cause)
+func (s *legSection) readFlags(l *leg) {
+	l.states = s.readSymbol(columnStates)
+	l.position = s.readSymbol(columnPosition)
+	l.cause = s.readSymbol(columnCause)
 }
 
-// codeBalances predicts from earlier where the section has no record of an account.
-func (s *legSection) codeBalances(l *leg, earlier *lockState, amount uint64) {
-	payer := &s.accounts[l.payer%accountCacheSize]
-	if payer.key != l.payer+1 {
-		*payer = cachedAccount{key: l.payer + 1, balance: earlier.payerBalance}
-	}
-	s.codeBalance(columnPayerBalance, &l.payerBalance, payer.balance, amount)
-	s.codeBalance(columnPayerReserved, &l.payerReserved, payer.reserved, amount)
+// readBalances predicts from earlier where the section has no record of an account.
+func (s *legSection) readBalances(l *leg, earlier *lockState, amount uint64) {
+	payer := s.accounts.findAccount(l.payer, earlier.payerBalance)
+	l.payerBalance = s.readBalance(columnPayerBalance, payer.balance, amount)
+	l.payerReserved = s.readBalance(columnPayerReserved, payer.reserved, amount)
 	payer.balance, payer.reserved = l.payerBalance, l.payerReserved
-	payee := &s.accounts[l.payee%accountCacheSize]
-	if payee.key != l.payee+1 {
-		*payee = cachedAccount{key: l.payee + 1, balance: earlier.payeeBalance}
-	}
-	s.codeBalance(columnPayeeBalance, &l.payeeBalance, payee.balance, amount)
+	payee := s.accounts.findAccount(l.payee, earlier.payeeBalance)
+	l.payeeBalance = s.readBalance(columnPayeeBalance, payee.balance, amount)
 	payee.balance = l.payeeBalance
 }
 
 // findPair returns the entry for the parties of l, which is empty if they have none.
 func (s *legSection) findPair(l *leg) *cachedPair {
-	const multiplier = 0x9e3779b97f4a7c15
-	key := (l.payer<<32 ^ l.payee) * multiplier
-	pair := &s.pairs[key>>(64-pairCacheBits)]
+	key, index := hashParties(l)
+	pair := &s.pairs[index]
 	if pair.key != key {
 		*pair = cachedPair{key: key}
 	}
 	return pair
 }
 
-func (s *legSection) codeTerms(shared *terms, hopCount int) {
-	s.codeDifference(columnNumber, &shared.number, s.terms.number)
-	s.codeNumber(columnAmount, &shared.amount)
-	s.codeDifference(columnTimeout, &shared.timeoutMS, s.terms.timeoutMS)
-	s.codeDifference(columnLockedAt, &shared.lockedAtMS, s.terms.lockedAtMS)
+func (s *legSection) readTerms(shared *terms, hopCount int) {
+	shared.number = s.readDifference(columnNumber, s.terms.number)
+	shared.amount = s.readNumber(columnAmount)
+	shared.timeoutMS = s.readDifference(columnTimeout, s.terms.timeoutMS)
+	shared.lockedAtMS = s.readDifference(columnLockedAt, s.terms.lockedAtMS)
 	for index := range hopCount {
-		s.codeByte(columnLedgers, &shared.ledgers[index])
+		shared.ledgers[index] = s.readSymbol(columnLedgers)
 	}
 	s.terms = *shared
 }
 
-// codeLock codes a leg in full, except for its hash. isNewSwap is 0 if it has the hash and the terms of the
-// preceding leg. Decoding takes the allocations from the start of storage, which has room for maxShortCount.
-func (s *legSection) codeLock(l *leg, isNewSwap *byte, shared *terms, storage []obligation) {
-	s.codeFlags(l)
-	s.codeByte(columnIsNewSwap, isNewSwap)
+// readLock reads a leg in full, except for its hash. isNewSwap is 0 if it has the hash and the terms of the
+// preceding leg. It takes the allocations from the start of storage, which has room for maxShortCount.
+func (s *legSection) readLock(l *leg, isNewSwap *byte, shared *terms, storage []obligation) {
+	s.readFlags(l)
+	*isNewSwap = s.readSymbol(columnIsNewSwap)
 	if *isNewSwap != 0 {
-		s.codeTerms(shared, l.getHopCount())
+		s.readTerms(shared, l.getHopCount())
 	}
-	s.codeGuess(columnPayer, &l.payer, s.payee)
-	s.codeNumber(columnPayee, &l.payee)
+	l.payer = s.readGuess(columnPayer, s.payee)
+	l.payee = s.readNumber(columnPayee)
 	s.payee = l.payee
-	s.codeBalances(l, &lockState{}, s.terms.amount)
+	s.readBalances(l, &lockState{}, s.terms.amount)
 	if !l.isClaimed() {
-		s.codeNumber(columnNettableChange, &l.nettableChange)
+		l.nettableChange = s.readNumber(columnNettableChange)
 	}
 	allocations, pair, amount := storage[:l.getObligationCount()], s.findPair(l), s.terms.amount
 	if len(pair.id) > 0 {
@@ -213,16 +200,16 @@ func (s *legSection) codeLock(l *leg, isNewSwap *byte, shared *terms, storage []
 	for index := range allocations {
 		allocation := &allocations[index]
 		if index < len(allocations)-1 {
-			s.codeNumber(columnAmount, &allocation.amount)
+			allocation.amount = s.readNumber(columnAmount)
 			amount -= allocation.amount
 		} else {
 			allocation.amount = amount
 		}
-		s.codeText(&allocation.id, s.id)
+		allocation.id = s.readText(s.id)
 		if !bytes.Equal(allocation.id, pair.id) {
 			pair.parts = amountParts{}
 		}
-		s.codeState(allocation, &pair.parts, false)
+		s.readState(allocation, &pair.parts, false)
 		s.id, pair.id, pair.parts = allocation.id, allocation.id, allocation.parts
 	}
 }
@@ -234,37 +221,29 @@ type lockState struct {
 	parts amountParts
 }
 
-// setState fills a zero s.
-func (s *lockState) setState(lock *leg, allocations []obligation) {
-	s.payerBalance, s.payeeBalance = lock.payerBalance, lock.payeeBalance
-	if len(allocations) > 0 {
-		s.parts = allocations[len(allocations)-1].parts
-	}
-}
-
 // lockReference locates a lock by the number of blocks from it to its claim, and by its index in that block.
 type lockReference struct {
 	distance byte
 	legIndex uint64
 }
 
-func (s *legSection) codeLockReference(reference *lockReference) {
-	s.codeByte(columnDistance, &reference.distance)
-	s.codeDifference(columnLockIndex, &reference.legIndex, uint64(s.nextLockIndexes[reference.distance]))
+func (s *legSection) readLockReference(reference *lockReference) {
+	reference.distance = s.readSymbol(columnDistance)
+	reference.legIndex = s.readDifference(columnLockIndex, uint64(s.nextLockIndexes[reference.distance]))
 	s.nextLockIndexes[reference.distance] = uint32(reference.legIndex) + 1
 }
 
-// codeClaim follows codeFlags. It leaves out what equals the lock: the parties, the terms, and the IDs and the
+// readClaim follows readFlags. It leaves out what equals the lock: the parties, the terms, and the IDs and the
 // amounts of the allocations.
-func (s *legSection) codeClaim(claim *leg, amount uint64, allocations []obligation, locked *lockState) {
-	s.codeBalances(claim, locked, amount)
+func (s *legSection) readClaim(claim *leg, amount uint64, allocations []obligation, locked *lockState) {
+	s.readBalances(claim, locked, amount)
 	pair := s.findPair(claim)
 	for index := range allocations {
 		allocation := &allocations[index]
 		if !bytes.Equal(allocation.id, pair.id) {
 			pair.parts = locked.parts
 		}
-		s.codeState(allocation, &pair.parts, false)
+		s.readState(allocation, &pair.parts, false)
 		pair.id, pair.parts = allocation.id, allocation.parts
 	}
 }
