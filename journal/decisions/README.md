@@ -17,6 +17,7 @@
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md)
 - [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
+- [The CPU time of the columnar codecs](codec-cpu-time.md)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
 - [A confirmation stores bounds](confirmed-debts.md)
@@ -78,6 +79,7 @@
 - [Log storage](log-storage.md)
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
+- [Fewer bytes in merges, and no bursts](merge-bytes.md)
 - [The fixed cost of messages](message-overhead.md)
 - [Sealed days move to the backup's location](moved-days.md)
 - [Moving cash between ledgers](moves.md)

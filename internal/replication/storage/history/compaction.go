@@ -15,9 +15,14 @@ const (
 	// maxLevel limits a table to 512 memtables, which bounds the time and the
 	// extra space that a merge takes.
 	maxLevel = 3
-	// mergePause follows each write of a merge. The replicas of a cluster merge at
-	// about the same time, and would otherwise take every core of a shared host.
-	mergePause = 4 * time.Millisecond
+	// Flushes whose tables have minLargeTableBytes on average skip level 1, which saves each key one write. Once
+	// largeMergeFanIn of them exist, they become a table of level 2. See journal/decisions/merge-bytes.md.
+	minLargeTableBytes = 256 << 10
+	largeMergeFanIn    = 32
+	// A pause follows each write of a merge, because a group's replicas merge at the same time, and the logs wait behind
+	// a burst. It starts at maxMergePause, which allows 8 MB/s, and shortens as flushes add files behind the merge.
+	maxMergePause          = 32 * time.Millisecond
+	flushesPerPauseHalving = 3
 )
 
 var errMergeAborted = errors.New("merge was aborted")
@@ -85,16 +90,38 @@ func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Ch
 	return nil
 }
 
-// findMergeInputs returns the oldest mergeFanIn tables of the lowest level that
-// has as many. Levels therefore never increase from older to newer tables.
+// findMergeInputs returns the oldest mergeFanIn tables of the lowest level that has as many, or every table below
+// level 2 in place of large ones of level 0. Levels therefore never increase from older to newer tables.
 func findMergeInputs(tables []*table) []*table {
 	for level := range uint32(maxLevel) {
 		first := slices.IndexFunc(tables, func(candidate *table) bool { return candidate.stored.Level == level })
-		if first >= 0 && first+mergeFanIn <= len(tables) && tables[first+mergeFanIn-1].stored.Level == level {
-			return slices.Clone(tables[first : first+mergeFanIn])
+		if first < 0 || first+mergeFanIn > len(tables) || tables[first+mergeFanIn-1].stored.Level != level {
+			continue
+		}
+		if inputs := tables[first : first+mergeFanIn]; level > 0 || sumTableBytes(inputs) < mergeFanIn*minLargeTableBytes {
+			return slices.Clone(inputs)
+		}
+		if first+largeMergeFanIn <= len(tables) {
+			start := slices.IndexFunc(tables, func(candidate *table) bool { return candidate.stored.Level < 2 })
+			return slices.Clone(tables[start : first+largeMergeFanIn])
 		}
 	}
 	return nil
+}
+
+func sumTableBytes(tables []*table) (byteCount int64) {
+	for _, summed := range tables {
+		byteCount += summed.stored.File.GetSize()
+	}
+	return byteCount
+}
+
+// getMergedLevel takes a result of findMergeInputs.
+func getMergedLevel(inputs []*table) uint32 {
+	if len(inputs) >= largeMergeFanIn {
+		return 2
+	}
+	return inputs[0].stored.Level + 1
 }
 
 // mergeUntilDone runs while isMerging is set, which keeps its inputs in h.tables.
@@ -116,8 +143,8 @@ func (h *History) mergeUntilDone() {
 
 func (h *History) mergeTables(inputs []*table, horizonMS int64) error {
 	job := tableJob{
-		source: newMergingIterator(nil, inputs), level: inputs[0].stored.Level + 1,
-		horizonMS: horizonMS, afterWrite: h.paceMerge, appendBlock: h.getBlockEncoder(),
+		source: newMergingIterator(nil, inputs), level: getMergedLevel(inputs), horizonMS: horizonMS,
+		afterWrite: h.newMergePacer(func() int { return len(h.tables) }), appendBlock: h.getBlockEncoder(),
 	}
 	for _, input := range inputs {
 		job.maxKeyCount += int(input.stored.KeyCount)
@@ -134,23 +161,27 @@ func (h *History) mergeTables(inputs []*table, horizonMS int64) error {
 	return nil
 }
 
-// paceMerge pauses unless the flushed tables are piling up.
-func (h *History) paceMerge() error {
-	return h.pauseMerge(func() bool {
-		return len(h.tables) >= 2*mergeFanIn && h.tables[len(h.tables)-2*mergeFanIn].stored.Level == 0
-	})
+// newMergePacer returns the function that one merge calls after each write, which also reports an aborted merge.
+// countFilesLocked returns the number of the tree's files, which only flushes change during the merge.
+func (h *History) newMergePacer(countFilesLocked func() int) func() error {
+	countFiles := func() int {
+		h.mutex.RLock()
+		defer h.mutex.RUnlock()
+		return countFilesLocked()
+	}
+	initialCount := countFiles()
+	return func() error {
+		return h.pauseMerge(maxMergePause >> (max(countFiles()-initialCount, 0) / flushesPerPauseHalving))
+	}
 }
 
-// pauseMerge pauses unless hasBacklogLocked returns true, and reports an aborted merge.
-func (h *History) pauseMerge(hasBacklogLocked func() bool) error {
+// pauseMerge reports an aborted merge.
+func (h *History) pauseMerge(duration time.Duration) error {
 	if h.isMergeAborted.Load() {
 		return errMergeAborted
 	}
-	h.mutex.RLock()
-	hasBacklog := hasBacklogLocked()
-	h.mutex.RUnlock()
-	if !hasBacklog && h.workers.schedule == nil {
-		time.Sleep(mergePause)
+	if h.workers.schedule == nil {
+		time.Sleep(duration)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
@@ -78,6 +79,36 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 	for index := uint64(entryCount - keyCount + 1); index <= entryCount; index++ {
 		if actual := history.Get(fmt.Append(nil, index%keyCount)); !bytes.Equal(actual, formatValue(index)) {
 			t.Fatalf("Get(%d) = %s, expected the value of entry %d", index%keyCount, actual, index)
+		}
+	}
+}
+
+func TestLargeTablesSkipOneLevel(t *testing.T) {
+	history := createFlushingHistory(t, vfs.NewMem())
+	const entryCount = mergeFanIn + largeMergeFanIn + mergeFanIn
+	buildValue := func(index uint64) []byte {
+		if index <= mergeFanIn {
+			return []byte("small")
+		}
+		value := make([]byte, minLargeTableBytes)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+		return value
+	}
+	for index := uint64(1); index <= entryCount; index++ {
+		history.BeginEntry(index, 0, 0)
+		history.Put(fmt.Append(nil, index), buildValue(index))
+		requireNoError(t, history.EndEntry())
+	}
+	var levels []uint32
+	for _, merged := range history.tables {
+		levels = append(levels, merged.stored.Level)
+	}
+	if actual, expected := fmt.Sprint(levels), "[2 0 0 0 0 0 0 0 0]"; actual != expected {
+		t.Errorf("levels = %s, expected %s", actual, expected)
+	}
+	for index := uint64(1); index <= entryCount; index++ {
+		if !bytes.Equal(history.Get(fmt.Append(nil, index)), buildValue(index)) {
+			t.Errorf("Get(%d) differs from the value that was put", index)
 		}
 	}
 }

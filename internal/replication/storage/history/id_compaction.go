@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// A merge grows a run by at least idMergeFactor, or by smallIDMergeFactor if it is below a quarter of a memtable. An ID
-	// that arrives at a high rate is thus written at most 4 times, and a ledger with a low rate still has few runs.
+	// A merge grows a run by at least idMergeFactor, or by smallIDMergeFactor if it is below a quarter of a memtable, so
+	// that a ledger with a low rate still has few runs.
 	idMergeFactor      = 8
 	smallIDMergeFactor = 4
+	// Flushed runs of at least a quarter of a memtable wait until minFlushedRunCount can merge. An ID that arrives at a high
+	// rate is thus written 3 times on its way to the largest run. See journal/decisions/merge-bytes.md.
+	minFlushedRunCount = 20
 	// maxIDRunMemtables limits a run to 67 million IDs, or 2 GB, which bounds
 	// the time and the extra space that a merge takes.
 	maxIDRunMemtables = 128
@@ -20,8 +23,6 @@ const (
 	minIDRunDivisor = 32
 	// A new memtable reserves at most an eighth of its capacity, which it would otherwise keep long after a burst.
 	initialIDMemtableDivisor = 8
-	// idBacklogRunCount is more than the merges leave if they keep up with the flushes.
-	idBacklogRunCount = 40
 )
 
 // startIDFlush is startFlush for the used IDs.
@@ -90,7 +91,7 @@ func releaseIDRuns(runs []*idRun) {
 }
 
 // findIDMergeInputs returns the oldest adjacent runs that together are the merge factor times the size of the largest,
-// or twice if no more fit in one run. A snapshot's short run therefore causes no merge of a full one after it.
+// or twice that and over half of the limit. A snapshot's short run therefore causes no merge of a full one after it.
 func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
 	getSize := func(run *idRun) int { return max(int(run.stored.IdCount), memtableCapacity/minIDRunDivisor, 1) }
 	maxSize := maxIDRunMemtables * memtableCapacity
@@ -100,10 +101,13 @@ func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
 			totalSize, largestSize = totalSize+getSize(runs[end]), max(largestSize, getSize(runs[end]))
 		}
 		requiredSize := idMergeFactor * largestSize
-		if requiredSize > maxSize {
-			requiredSize = 2 * largestSize
-		} else if 4*largestSize < memtableCapacity {
+		switch {
+		case requiredSize > maxSize/2:
+			requiredSize = max(2*largestSize, maxSize/2+1)
+		case 4*largestSize < memtableCapacity:
 			requiredSize = smallIDMergeFactor * largestSize
+		case largestSize <= memtableCapacity+maxPendingIDs && end-first < minFlushedRunCount:
+			continue
 		}
 		if end > first && totalSize >= requiredSize {
 			return slices.Clone(runs[first:end])
@@ -135,9 +139,7 @@ func (h *History) mergeIDRuns(inputs []*idRun, horizonMS int64) error {
 		visitSource: func(visit func(entry *idEntry) error) error { return visitMergedIDs(inputs, visit) },
 		horizonMS:   horizonMS,
 		isPacked:    h.allowsPacked.Load(),
-		afterWrite: func() error {
-			return h.pauseMerge(func() bool { return len(h.ids.runs) >= idBacklogRunCount })
-		},
+		afterWrite:  h.newMergePacer(func() int { return len(h.ids.runs) }),
 	}
 	for _, input := range inputs {
 		job.maxIDCount += int(input.stored.IdCount)

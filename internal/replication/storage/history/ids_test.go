@@ -102,7 +102,7 @@ func TestMissOfIDSeldomReadsAndNeverAllocates(t *testing.T) {
 }
 
 func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
-	const capacity, idCount = 1 << 19, 400_000_000
+	const capacity, idCount, runCountLimit, maxWritesPerID = 1 << 19, 400_000_000, 40, 8
 	for name, flushSizes := range map[string][]uint64{
 		"full memtables": {capacity}, "snapshots between them": {capacity, capacity, 50_000}, "only snapshots": {9000},
 		"large snapshots": {300_000}, "a snapshot after each": {capacity, 20_000},
@@ -131,8 +131,8 @@ func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
 		}
 		writesPerID := float64(writtenCount) / float64(storedCount)
 		t.Logf("%s: run_count=%d, max_run_count=%d, writes_per_id=%.1f", name, len(runs), maxRunCount, writesPerID)
-		if maxRunCount >= idBacklogRunCount || writesPerID > 8 {
-			t.Errorf("%s: expected fewer than %d runs and at most 8 writes of an ID", name, idBacklogRunCount)
+		if maxRunCount >= runCountLimit || writesPerID > maxWritesPerID {
+			t.Errorf("%s: expected fewer than %d runs and at most %d writes of an ID", name, runCountLimit, maxWritesPerID)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 )
@@ -110,7 +111,7 @@ func (h *History) startRowMerge() {
 	}
 	job := &rowRunJob{
 		horizonMS: rows.runHorizonMS, dropsDeletions: inputs[0] == rows.runs[0], appendBlock: h.getBlockEncoder(),
-		afterWrite: func() error { return h.pauseMerge(func() bool { return len(rows.runs) >= rowBacklogRunCount }) },
+		afterWrite: h.paceRowMerge,
 	}
 	for _, input := range inputs {
 		rows.mergedRuns[input] = true
@@ -140,4 +141,16 @@ func (h *History) mergeRowRuns(inputs []*rowRun, job *rowRunJob) error {
 	h.mutex.Unlock()
 	releaseRowRuns(inputs)
 	return nil
+}
+
+// paceRowMerge pauses unless the runs are piling up.
+func (h *History) paceRowMerge() error {
+	const pause = 4 * time.Millisecond
+	h.mutex.RLock()
+	hasBacklog := len(h.rows.runs) >= rowBacklogRunCount
+	h.mutex.RUnlock()
+	if hasBacklog {
+		return h.pauseMerge(0)
+	}
+	return h.pauseMerge(pause)
 }
