@@ -77,6 +77,7 @@
 - [A window for the cycles that await an agent](lock-window.md)
 - [The log archive](log-archive.md) (known issue)
 - [Log storage](log-storage.md)
+- [A majority sets a group's pace](majority-pace.md)
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
 - [Fewer bytes in merges, and no bursts](merge-bytes.md)

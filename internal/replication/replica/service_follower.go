@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -43,6 +44,11 @@ func (n *Node) passFollowerBarrier(ctx context.Context) error {
 		return n.passReadBarrier(ctx)
 	case leaderID == 0 || !n.isCaughtUp.Load():
 		return errStatusFenced
+	}
+	var applyWait time.Duration
+	n.driveCore(func(now core.Instant) { applyWait = n.core.GetApplyWait(now) })
+	if applyWait > followerBarrierTimeout {
+		return status.Errorf(codes.Unavailable, "follower has a backlog of %s, expected at most %s", applyWait, followerBarrierTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, followerBarrierTimeout)
 	defer cancel()

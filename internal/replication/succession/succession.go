@@ -41,6 +41,7 @@ const (
 	ReasonNone             Reason = ""
 	ReasonPreferredMachine Reason = "preferred machine"
 	ReasonSlowMachine      Reason = "slow machine"
+	ReasonBacklog          Reason = "backlog"
 )
 
 func isSlower(candidacy, other *pb.Candidacy) bool {
@@ -72,6 +73,8 @@ type Candidate struct {
 	IsCurrent bool
 	// preferredRoundCount counts consecutive rounds. fasterRoundCount falls by one in each other round.
 	preferredRoundCount, fasterRoundCount int
+	// reliefRoundCount counts the consecutive rounds in which the holder was overloaded, compared with the node.
+	reliefRoundCount uint32
 }
 
 // countRound reports whether the round favors the candidate over own.
@@ -83,12 +86,12 @@ func (c *Candidate) countRound(own *pb.Candidacy) bool {
 	}
 	c.preferredRoundCount++
 	// A node at a cut link reaches fewer peers.
-	if !other.GetIsEligible() || !c.IsCurrent || other.GetRank() >= own.GetRank() || isSlower(other, own) ||
+	if !other.GetIsEligible() || !c.IsCurrent || other.GetRank() >= own.GetRank() || isWorse(other, own) ||
 		other.GetReachedCount() < own.GetReachedCount() {
 		c.preferredRoundCount = 0
 	}
 	// A slow holder may get no answer within a round, so the candidate's last report stands.
-	if other.GetIsEligible() && isSlower(own, other) {
+	if other.GetIsEligible() && isSlower(own, other) && !isOverloaded(other, own) {
 		c.fasterRoundCount++
 		return true
 	}
@@ -106,7 +109,9 @@ func CountRound(own *pb.Candidacy, candidates []*Candidate) (successorIndex int,
 			best, successorIndex = candidate, index
 		}
 	}
-	switch {
+	switch reliefIndex, needsRelief := findRelief(own, candidates); {
+	case needsRelief:
+		return reliefIndex, ReasonBacklog
 	case best == nil || max(best.fasterRoundCount, best.preferredRoundCount) < decisiveRoundCount:
 		return 0, ReasonNone
 	case best.fasterRoundCount >= decisiveRoundCount:
@@ -134,15 +139,15 @@ func (h *HoldDown) ObserveLoss(now time.Duration, reason Reason) {
 		return
 	}
 	h.length = min(max(2*h.length, MinHoldDown), maxHoldDown)
-	if reason == ReasonSlowMachine {
+	if reason != ReasonNone {
 		h.length = max(h.length, MinSlowHoldDown)
 	}
 	h.endsAt = now + h.length
 }
 
-// ObserveRound restarts a running hold-down if own is slower than other.
+// ObserveRound restarts a running hold-down if own would serve worse than other.
 func (h *HoldDown) ObserveRound(now time.Duration, own, other *pb.Candidacy) {
-	if h.IsRunning(now) && other != nil && isSlower(own, other) {
+	if h.IsRunning(now) && other != nil && isWorse(own, other) {
 		h.endsAt = now + h.length
 	}
 }

@@ -1,15 +1,15 @@
 # A very slow follower stays behind
 
-**Found** in the project's own records. It is open.
+**Found** in the project's own records. It is open for a group whose snapshot is larger than the follower's backlog.
 
-**Symptom.** A follower that applies entries at under half of the log's rate falls behind and is not ready, for as long as that load lasts.
-It still acknowledges entries, and answers nothing that needs the present state.
+**Symptom.** A follower that applied entries at under half of the log's rate fell behind without a bound, and was not ready. One above half made its leader refuse work.
 
-**Why no rule covers every speed.** A follower must apply every entry. With a share r of the offered rate, it keeps up only if the group
-refuses the share 1 - r of its work. As r falls to 0 that stops the group, whereas a hung follower must not slow it. So every rule leaves
-the followers below some r behind, and each step down lets one bad machine refuse more of a healthy majority's work.
+**Cause.** A follower had to apply every entry, so it kept up only if the group refused the share of the work that it could not do.
 
-**Attempt.** The limit was lowered from a half to a quarter. Followers at 40% and 50% then stayed ready, and one at 30% did not. But a follower
-that fell to a fifth of the rate made its leader refuse work, which `TestFailedOrRecoveringFollowerThrottlesNothing` forbids. The change was undone.
+**Fix.** [A majority sets the pace](../../decisions/majority-pace.md), and a follower that falls behind gets a snapshot once that is smaller than its unapplied log.
+A snapshot holds the whole history, so the follower of a ledger with a long one still lags, by at most that much log. It counts for commits meanwhile.
 
-**Test.** `TestKnownIssueVerySlowFollowerKeepsUp`.
+**Failed attempt.** The throttle's limit was lowered from a half to a quarter. Followers at 40% and 50% then stayed ready, but one that fell to a fifth of the rate made its leader refuse work.
+
+**Tests.** `TestMajorityKeepsItsRateBesideASlowFollower`, `TestVerySlowFollowerKeepsUp` and `TestSlowFollowerSkipsItsBacklogAndCompactsItsLog`.
+`TestKnownIssueSlowFollowerOfALargeGroupStaysReady` shows what remains.

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/succession"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	maxApplySilence = 200 * time.Millisecond
 	// retainedGrowthShare is the part of the limit that such a follower still counts.
 	retainedGrowthShare = 0.9
+	// maxGrowthShare of the limit is counted at most. A follower whose requests were ignored, while the others kept
+	// up, then only asks not to fall further behind.
+	maxGrowthShare = 1.25
 	// maxThrottledShare bounds the share of the time for which a follower stops new work. Clients resend what was
 	// refused, so the share that is needed exceeds the follower's deficit.
 	maxThrottledShare = 0.75
@@ -35,6 +40,11 @@ const (
 type backlog struct {
 	// queuedBytes have been released and not applied.
 	queuedBytes int
+	// releaseTimes has an element for each of those entries.
+	releaseTimes []time.Duration
+	// waits and busyTime cover the present round of the delayMeter, the latter up to progressAt.
+	waits    succession.QueueMeter
+	busyTime time.Duration
 	// progressAt is the last time at which an entry was applied or none was queued.
 	progressAt time.Duration
 	// growthBytes is the growth of the backlog since the member was last idle or catching up.
@@ -83,14 +93,32 @@ func (b *backlog) observeRelease(now time.Duration, entry *raftpb.Entry) {
 		b.progressAt = now
 	}
 	b.queuedBytes += countEntryBytes(entry)
+	b.releaseTimes = append(b.releaseTimes, now)
 }
 
 func (b *backlog) observeApplied(now time.Duration, entries []*raftpb.Entry) {
 	b.decaySums(now)
 	bytes := countEntryBytes(entries...)
-	b.queuedBytes, b.progressAt = b.queuedBytes-bytes, now
+	for range entries {
+		b.waits.ObserveInput(now - popFront(&b.releaseTimes))
+	}
+	b.queuedBytes, b.busyTime, b.progressAt = b.queuedBytes-bytes, b.busyTime+now-b.progressAt, now
 	b.appliedBytes += float64(bytes)
 	b.growthBytes = max(b.growthBytes-float64(bytes), 0)
+}
+
+// finishRound returns the backlog and the busy share of a round that has lasted roundLength.
+func (b *backlog) finishRound(roundLength time.Duration) (wait time.Duration, busyShare float64) {
+	busyShare, b.busyTime = min(float64(b.busyTime)/float64(roundLength), 1), 0
+	return b.waits.FinishRound(), busyShare
+}
+
+// GetApplyWait returns the time for which the oldest unapplied entry has been due.
+func (c *Core) GetApplyWait(now Instant) time.Duration {
+	if len(c.backlog.releaseTimes) == 0 {
+		return 0
+	}
+	return now.Monotonic - c.backlog.releaseTimes[0]
 }
 
 // updateThrottling decides whether the member asks its leader to refuse new work.
@@ -107,6 +135,7 @@ func (c *Core) updateThrottling() {
 		// growth at each dip would let a slow follower fall behind.
 		b.growthBytes = min(b.growthBytes, retainedGrowthShare*limitBytes)
 	}
+	b.growthBytes = min(b.growthBytes, maxGrowthShare*limitBytes)
 	b.requestsThrottling = b.growthBytes > limitBytes && !isTooSlow && now-b.progressAt < maxApplySilence &&
 		b.throttledShare < maxThrottledShare
 }

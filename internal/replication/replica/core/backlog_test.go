@@ -26,11 +26,11 @@ func (g *testGroup) offerLoad(leader *testMember, duration time.Duration) (refus
 	return float64(refusedCount) / float64(commandCount)
 }
 
-func TestSlowFollowerThrottlesItsLeader(t *testing.T) {
+func TestSlowMajorityThrottlesItsLeader(t *testing.T) {
 	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
 	leader, followers := g.getRoles()
 	slow := followers[0]
-	slow.applyBytesPerStep = loadBytesPerStep * 2 / 3
+	slow.applyBytesPerStep, followers[1].applyBytesPerStep = loadBytesPerStep*2/3, loadBytesPerStep/5
 	g.offerLoad(leader, 5*time.Second)
 	for range 4 {
 		if share := g.offerLoad(leader, 2*time.Second); share < 0.25 || share > 0.5 {

@@ -66,8 +66,6 @@ type batcher struct {
 	costs        applyCosts
 	// onTimeAt is the last time at which the lag was well below maxOverloadLag.
 	onTimeAt time.Duration
-	// throttledUntil is the end of the refusals that a slow follower has requested.
-	throttledUntil time.Duration
 	// version is the last result of GetLoggedVersion.
 	version uint8
 }
@@ -87,7 +85,7 @@ func (c *Core) Submit(now Instant, command Command) error {
 	case command.HighPriority:
 	case pendingBytes > maxNormalPendingBytes || c.isLagging() || c.exceedsShare(command.Owner):
 		return ErrOverloaded
-	case now.Monotonic < b.throttledUntil:
+	case c.isThrottled():
 		return ErrThrottled
 	}
 	open := c.getOpenBatch()

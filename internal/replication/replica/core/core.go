@@ -115,8 +115,7 @@ type peer struct {
 	digest     peerDigest
 	// conflict is nil unless an append of the peer has contradicted this member's log.
 	conflict *logConflict
-	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
-	appliedTimeMS int64
+	peerBacklog
 	// confirmedAt is the time of the last question that the peer has answered after its survey, in this member's term.
 	confirmedAt time.Duration
 

@@ -21,9 +21,10 @@ type delayMeter struct {
 	// writeDuration is that of the last log write.
 	writeDuration time.Duration
 
-	// delay and reachedCount are the results of the last complete round.
-	delay        time.Duration
-	reachedCount int
+	// These are the results of the last complete round.
+	delay, applyWait time.Duration
+	busyShare        float64
+	reachedCount     int
 }
 
 // peerDelay is one peer's part of a delayMeter.
@@ -66,6 +67,7 @@ func (c *Core) startDelayRound() bool {
 	}
 	slices.Sort(excesses)
 	m.delay = m.lateness + excesses[c.config.MemberCount/2] + max(m.writeDuration, c.progress.getWriteWait(now))
+	m.applyWait, m.busyShare = c.backlog.finishRound(now - m.startedAt)
 	m.startedAt, m.lateness = now, lateness
 	return true
 }

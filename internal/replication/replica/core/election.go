@@ -36,6 +36,8 @@ type election struct {
 	backoffShift int
 	// hasExtendedTimeout is true if the present silence has been given more time after a stall of this member.
 	hasExtendedTimeout bool
+	// hasLongerLog is true if the member has refused a shorter log during the present silence.
+	hasLongerLog bool
 	// checkedAt is the time at which the timer was last found not to be due.
 	checkedAt time.Duration
 	gaps      gapTracker
@@ -67,7 +69,7 @@ func (c *Core) countLeaders() {
 
 func (c *Core) postponeElection() {
 	c.election.campaignAt = c.now.Monotonic + c.getSilenceTimeout() + c.getCampaignStagger()
-	c.election.hasExtendedTimeout = false
+	c.election.hasExtendedTimeout, c.election.hasLongerLog = false, false
 }
 
 // scheduleEarlyElection is for a member that has reason to believe that no leader
@@ -99,6 +101,7 @@ func (c *Core) observeForElection(message *raftpb.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if c.state.RaftState == raft.StateFollower && c.now.Monotonic >= c.election.leaseExpiresAt {
 			c.callRaft(func() { _ = c.raft.ForgetLeader() })
+			c.observeRivalLog(message)
 		}
 	}
 }
@@ -151,6 +154,9 @@ func (c *Core) extendTimeoutAfterStall() bool {
 func (c *Core) getElectionDeadline() time.Duration {
 	if c.state.RaftState == raft.StateLeader {
 		return never
+	}
+	if c.election.hasLongerLog {
+		return c.election.campaignAt
 	}
 	return c.election.campaignAt + c.getCampaignDelay()
 }

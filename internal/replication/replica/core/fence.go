@@ -133,7 +133,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 	switch {
 	case !report.GetIsAnswer():
 		if report.GetRequestsThrottling() {
-			c.batcher.throttledUntil = c.now.Monotonic + throttleDuration
+			sender.throttledUntil = c.now.Monotonic + throttleDuration
 		}
 		c.observeSkippedPeers(sender, report)
 		sender.isRecordCovered = c.hasRecordedLog(sender, report)
@@ -147,7 +147,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.observeLeaderLog(sender, report)
 		c.observeLostCommit(report)
 		c.compareLateCommits(sender, report)
-		sender.observeAppliedTime(report)
+		c.observePeerBacklog(sender, report)
 		c.observeCandidacy(sender, report)
 		// A peer has set its clock once its survey has ended. It is then sure of its term.
 		if report.GetHasInitializedClock() && report.GetTerm() == c.hardState.GetTerm() {
@@ -201,6 +201,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			Candidacy:       c.describeCandidacy(),
+			BacklogBytes:    c.getBacklogBytes(),
 			ComparedIndex:   comparedIndex,
 			ComparedTermId:  c.findTermID(comparedIndex),
 

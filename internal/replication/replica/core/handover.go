@@ -1,20 +1,19 @@
 package core
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
 	// maxSilentTicks is one less than the ticks of an election timeout, because the silence begins between two ticks.
 	maxSilentTicks = ticksPerElectionTimeout - 1
-	// maxApplyStall is the time for which a leader may apply nothing while a follower goes on.
+	// maxApplyStall is the time by which a leader may trail a follower.
 	maxApplyStall = time.Second
 )
 
@@ -33,7 +32,8 @@ func (c *Core) handOverIfUnreachable() {
 	}
 	var successorID, successorMatch uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != c.config.MemberID && !c.IsBlocked(id) && progress.Match > successorMatch {
+		if id != c.config.MemberID && !c.IsBlocked(id) && progress.Match > 0 &&
+			(successorID == raft.None || cmp.Or(c.compareLag(id, successorID), cmp.Compare(successorMatch, progress.Match)) < 0) {
 			successorID, successorMatch = id, progress.Match
 		}
 	})
@@ -50,23 +50,19 @@ func (c *Core) isQuorumWith(peers memberSet) bool {
 	return 2*(1+bits.OnesCount8(uint8(peers))) > c.config.MemberCount
 }
 
-func (p *peer) observeAppliedTime(answer *pb.MemberReport) {
-	p.appliedTimeMS = 0
-	if !answer.GetIsFenced() {
-		p.appliedTimeMS = answer.GetCommittedTimeMs()
-	}
-}
-
-// handOverIfApplyStalls runs at each tick, and covers a state machine that waits for a hung read. An entry that is slow
-// on every member causes no transfer, because no follower gets ahead.
-func (c *Core) handOverIfApplyStalls() {
-	if c.backlog.queuedBytes == 0 || c.now.Monotonic-c.backlog.progressAt < maxApplyStall {
+// handOverIfApplyLags runs at each tick. It covers a state machine that waits for a hung read, and a member that has won
+// an election with a backlog. An entry that is slow on every member causes no transfer, because no follower gets ahead.
+func (c *Core) handOverIfApplyLags() {
+	if c.backlog.queuedBytes < minOverloadBytes && c.GetApplyWait(c.now) < maxApplyStall {
 		return
 	}
+	successorID, successorTimeMS := raft.None, c.applied.TimeMS+maxApplyStall.Milliseconds()
 	for _, other := range c.peers {
-		if c.isResponsive(other.id) && other.appliedTimeMS > c.applied.TimeMS+maxApplyStall.Milliseconds() {
-			c.callRaft(func() { c.raft.TransferLeader(other.id) })
-			return
+		if c.isResponsive(other.id) && other.appliedTimeMS > successorTimeMS {
+			successorID, successorTimeMS = other.id, other.appliedTimeMS
 		}
+	}
+	if successorID != raft.None {
+		c.callRaft(func() { c.raft.TransferLeader(successorID) })
 	}
 }

@@ -91,7 +91,7 @@ type testGroup struct {
 	now            time.Duration
 	members        []*testMember
 	allowsFailures bool
-	// transfersSnapshots makes the group carry out Output.Transfers.
+	// transfersSnapshots makes the group carry out Output.Transfers and Output.MinSnapshotIndex.
 	transfersSnapshots bool
 	// wallErrors holds the errors of the first three members' wall clocks.
 	wallErrors [3]time.Duration
@@ -198,6 +198,9 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		g.archive.exchangeMessages(now, m, output.ArchiveRequests)
 	}
 	if g.transfersSnapshots {
+		if m.store.GetSnapshotMetadata().GetIndex() < output.MinSnapshotIndex {
+			g.requireNoError(m.applier.BeginSnapshot()())
+		}
 		g.transferSnapshots(m, output.Transfers)
 	}
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)
@@ -241,12 +244,17 @@ func (g *testGroup) transferSnapshots(sender *testMember, transfers []SnapshotTr
 }
 
 func (m *testMember) takeAffordableTasks() (tasks []Task) {
-	m.applyCreditBytes = min(m.applyCreditBytes, 0) + m.applyBytesPerStep
-	for len(m.pending.Tasks) > 0 && (m.applyBytesPerStep == 0 || m.applyCreditBytes > 0) {
-		task := popFront(&m.pending.Tasks)
-		if m.applyBytesPerStep > 0 {
-			m.applyCreditBytes -= len(task.entry.GetData())
+	if m.applyCreditBytes += m.applyBytesPerStep; len(m.pending.Tasks) == 0 {
+		m.applyCreditBytes = 0
+	}
+	for len(m.pending.Tasks) > 0 {
+		if entry := m.pending.Tasks[0].entry; m.applyBytesPerStep > 0 && entry.GetIndex() > m.applier.GetPosition().Index {
+			if m.applyCreditBytes < len(entry.GetData()) {
+				break
+			}
+			m.applyCreditBytes -= len(entry.GetData())
 		}
+		task := popFront(&m.pending.Tasks)
 		if tasks = append(tasks, task); m.state.entryTime > 0 || bytes.Contains(task.entry.GetData(), []byte(costlyPayload)) {
 			break
 		}

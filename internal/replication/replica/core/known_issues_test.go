@@ -44,10 +44,10 @@ func TestKnownIssueRebootWithEveryClockAheadKeepsTheTime(t *testing.T) {
 	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
 }
 
-func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {
-	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
-	leader, followers := g.getRoles()
-	followers[0].applyBytesPerStep = loadBytesPerStep * 2 / 5
+// A snapshot holds the whole history, so it is then no cheaper than the backlog.
+func TestKnownIssueSlowFollowerOfALargeGroupStaysReady(t *testing.T) {
+	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
+	g.transfersSnapshots, leader.state.stateBytes = true, 32<<20
 	g.offerLoad(leader, 12*time.Second)
 	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
 }
@@ -92,17 +92,6 @@ func TestKnownIssueGuarantorRestartsDuringAnOrderlyReboot(t *testing.T) {
 	g.runFor(longAbsence)
 	g.bootMember(1, disk, sealed)
 	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
-}
-
-func TestKnownIssueMajorityKeepsItsRateBesideASlowFollower(t *testing.T) {
-	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
-	leader, followers := g.getRoles()
-	followers[0].applyBytesPerStep = loadBytesPerStep * 2 / 3
-	var err error
-	if share := g.offerLoad(leader, 10*time.Second); share > 0 {
-		err = fmt.Errorf("the leader has refused_share=%.2f, expected 0", share)
-	}
-	knownissue.ExpectFailure(t, "refused_share", err)
 }
 
 func TestKnownIssueGroupThatContinuesEmptyKeepsThePreviousVersion(t *testing.T) {

@@ -101,7 +101,8 @@ func (c *Core) runLeaderTimer() {
 		c.transferLeadership()
 	}
 	c.handOverIfUnreachable()
-	c.handOverIfApplyStalls()
+	c.handOverIfApplyLags()
+	c.sendSnapshotsToLaggingPeers()
 }
 
 func (c *Core) getLeaderDeadline() time.Duration {
@@ -128,10 +129,11 @@ func (c *Core) Resign(now Instant) bool {
 func (c *Core) transferLeadership() bool {
 	var successorID, successorMatch uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !c.isResponsive(id) || progress.Match == 0 {
+		// A lagging successor would hand the leadership back.
+		if !c.isResponsive(id) || progress.Match == 0 || c.getPeer(id).lag > maxPeerLag && !c.leadership.isResigning {
 			return
 		}
-		if successorID == raft.None || cmp.Or(
+		if successorID == raft.None || cmp.Or(c.compareLag(id, successorID),
 			succession.Compare(c.getPeer(id).candidate.Candidacy, c.getPeer(successorID).candidate.Candidacy),
 			cmp.Compare(successorMatch, progress.Match)) < 0 {
 			successorID, successorMatch = id, progress.Match

@@ -11,6 +11,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxSuccessorWait bounds the backlog of a candidate. A follower releases the entries of up to maxProposalWait at once.
+const maxSuccessorWait = 2 * maxProposalWait
+
 // preference is the member's part in package succession.
 type preference struct {
 	succession.Preference
@@ -31,11 +34,16 @@ func (c *Core) describeCandidacy() *pb.Candidacy {
 	if !c.preference.IsEnabled {
 		return nil
 	}
-	return &pb.Candidacy{
-		IsEligible: !c.IsFenced() && !c.leadership.isResigning && !c.preference.holdDown.IsRunning(c.now.Monotonic) &&
-			c.getCampaignDelay() < succession.SlowMargin && c.CheckProgress(c.now) == nil,
-		Rank: uint32(c.preference.Rank), DelayNs: int64(c.delayMeter.delay), ReachedCount: uint32(c.delayMeter.reachedCount),
+	m, holdDown := &c.delayMeter, &c.preference.holdDown
+	candidacy := &pb.Candidacy{
+		Rank: uint32(c.preference.Rank), DelayNs: int64(m.delay), ReachedCount: uint32(m.reachedCount),
+		BacklogNs: int64(m.applyWait), BusyShare: float32(m.busyShare),
 	}
+	if !c.IsFenced() && !c.leadership.isResigning && c.GetApplyWait(c.now) < maxSuccessorWait && c.CheckProgress(c.now) == nil {
+		candidacy.IsEligible = !holdDown.IsRunning(c.now.Monotonic)
+		candidacy.TakeoverRoundCount = holdDown.GetTakeoverRoundCount(c.now.Monotonic)
+	}
+	return candidacy
 }
 
 func (c *Core) observeCandidacy(sender *peer, answer *pb.MemberReport) {
@@ -69,7 +77,7 @@ func (c *Core) updatePreference() {
 	if p.reason = reason; reason != succession.ReasonNone && c.isResponsive(c.peers[index].id) {
 		successor := c.peers[index]
 		c.config.Logger.Info("transferring the leadership", "member_id", successor.id, "reason", reason,
-			"delay_ms", c.delayMeter.delay.Milliseconds())
+			"delay_ms", c.delayMeter.delay.Milliseconds(), "apply_wait_ms", c.delayMeter.applyWait.Milliseconds())
 		// A leader proposes nothing during a transfer, so one that fails is not repeated at once.
 		successor.candidate = succession.Candidate{Candidacy: successor.candidate.Candidacy}
 		c.callRaft(func() { c.raft.TransferLeader(successor.id) })

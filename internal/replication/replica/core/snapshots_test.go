@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -84,7 +85,7 @@ func TestCompactionKeepsOnlyEntriesThatAMemberMayNeed(t *testing.T) {
 
 func (m *recordingMachine) Snapshot() func(io.Writer) error {
 	return func(writer io.Writer) error {
-		_, err := writer.Write(make([]byte, m.stateBytes))
+		_, err := io.CopyN(writer, rand.NewChaCha8([32]byte{}), int64(m.stateBytes))
 		return err
 	}
 }

@@ -29,8 +29,8 @@ var (
 	ErrNotLeader = errors.New("member is not the leader")
 	// ErrOverloaded reports a command or read barrier that was not admitted.
 	ErrOverloaded = errors.New("group is overloaded")
-	// ErrThrottled is the ErrOverloaded that a slow follower has requested.
-	ErrThrottled = fmt.Errorf("a follower is falling behind: %w", ErrOverloaded)
+	// ErrThrottled is the ErrOverloaded that a majority of slow followers has requested.
+	ErrThrottled = fmt.Errorf("the followers are falling behind: %w", ErrOverloaded)
 )
 
 // Config has no defaults. replica.Config documents the fields that it shares.
@@ -130,6 +130,8 @@ type Write struct {
 type SnapshotTransfer struct {
 	To   uint64
 	Term uint64
+	// skipsBacklog is true if Raft has not requested the transfer.
+	skipsBacklog bool
 }
 
 // Output is the work that Advance hands to the driver.
