@@ -71,6 +71,11 @@ func PrefetchEnds[T any](prefetcher *Prefetcher, elements []T) {
 	}
 }
 
+// PrefetchEnd queues the address at which the next element of list will be appended.
+func PrefetchEnd[T any](prefetcher *Prefetcher, list []T) {
+	prefetcher.addAddress(uintptr(unsafe.Pointer(unsafe.SliceData(list))) + uintptr(len(list))*unsafe.Sizeof(list[0]))
+}
+
 // PrefetchString is PrefetchEnds for a string.
 func (p *Prefetcher) PrefetchString(text string) {
 	PrefetchEnds(p, unsafe.Slice(unsafe.StringData(text), len(text)))

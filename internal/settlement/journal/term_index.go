@@ -16,8 +16,8 @@ const (
 	bucketCount = 1 << bucketBits
 	// chunkBytes is the size at which a bucket moves to history. One write then indexes 100 to 250 entries.
 	chunkBytes = 512
-	// maxQueuedTermCount terms have about as many cache misses as a processor can overlap.
-	maxQueuedTermCount = 64
+	// prefetchedTermCount terms have about as many cache misses as a processor can overlap.
+	prefetchedTermCount = 64
 )
 
 // The first bytes of the journal's history keys.
@@ -74,38 +74,33 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	target.lastCursor = cursor
 }
 
-// queuedTerm is a term that its index still lacks.
-type queuedTerm struct {
-	index *termIndex
-	term  uint64
-}
+// termQueues holds the terms that the indexes of the same names still lack.
+type termQueues struct{ activity, closedIDs, closings, relayed []uint64 }
 
-// queueTerm is addTerm for a term whose bucket is probably not in the cache. If defersChunks, it takes effect at the
-// latest in addQueuedTerms.
-func (w *Writer) queueTerm(x *termIndex, term uint64) {
-	if !w.defersChunks || x.buckets == nil {
+// queueTerm is addTerm, but if defersChunks it only appends to queue. An index then stays in the cache for a whole
+// queue, instead of being evicted by the commands between two terms.
+func (w *Writer) queueTerm(x *termIndex, queue *[]uint64, term uint64) {
+	if w.defersChunks {
+		*queue = append(*queue, term)
+	} else {
 		w.addTerm(x, term)
-		return
-	}
-	compact.PrefetchBounds(&w.termPrefetcher, &x.buckets[term%bucketCount])
-	if w.queuedTerms = append(w.queuedTerms, queuedTerm{x, term}); len(w.queuedTerms) == maxQueuedTermCount {
-		w.addQueuedTerms()
 	}
 }
 
-// addQueuedTerms overlaps the two dependent cache misses of each term with those of the others.
-func (w *Writer) addQueuedTerms() {
-	w.termPrefetcher.FlushForWriting()
-	for _, queued := range w.queuedTerms {
-		if entries := queued.index.buckets[queued.term%bucketCount].entries; len(entries) > 0 {
-			compact.Prefetch(&w.termPrefetcher, &entries[len(entries)-1])
+// addQueuedTerms empties queue. It overlaps the cache misses of each group of terms.
+func (w *Writer) addQueuedTerms(x *termIndex, queue *[]uint64) {
+	for group := range slices.Chunk(*queue, prefetchedTermCount) {
+		if x.buckets != nil {
+			for _, term := range group {
+				compact.PrefetchEnd(&w.termPrefetcher, x.buckets[term%bucketCount].entries)
+			}
+			w.termPrefetcher.FlushForWriting()
+		}
+		for _, term := range group {
+			w.addTerm(x, term)
 		}
 	}
-	w.termPrefetcher.FlushForWriting()
-	for _, queued := range w.queuedTerms {
-		w.addTerm(queued.index, queued.term)
-	}
-	w.queuedTerms = w.queuedTerms[:0]
+	*queue = (*queue)[:0]
 }
 
 // storeChunks sorts the chunks, because their order depends on the calls of IndexActivity.

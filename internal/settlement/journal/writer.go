@@ -27,21 +27,20 @@ type Writer struct {
 	// hasSearchIndexes is true if the entry indexes operators' writes and counterparty IDs.
 	hasSearchIndexes bool
 	// defersChunks is true if fullChunks wait for the end of the entry, so that adding a record needs no history.
-	defersChunks bool
-	fullChunks   []fullChunk
-	// queuedTerms is empty unless defersChunks. termPrefetcher has the addresses of their buckets.
-	queuedTerms    []queuedTerm
+	defersChunks   bool
+	fullChunks     []fullChunk
+	queues         termQueues
 	termPrefetcher compact.Prefetcher
 	// indexesFirstLegs is true if each claim of a leg with index 0 is indexed by its hashlock.
 	indexesFirstLegs bool
 	// operatorCursor is the last cursor of termOperator.
 	operatorCursor uint64
-	// activeAccounts lists the set bits of isActive. The activity index has the first indexedCount.
-	activeAccounts []uint32
-	indexedCount   int
-	isActive       []uint64
-	lookup         *Lookup
-	forecast       batchForecast
+	// activeAccounts lists the set bits of isActive, which the activity index has. markedAccounts has the parties of
+	// the later records, with repetitions.
+	activeAccounts, markedAccounts []uint32
+	isActive                       []uint64
+	lookup                         *Lookup
+	forecast                       batchForecast
 }
 
 // state is what a snapshot holds of a Writer.
@@ -131,7 +130,7 @@ func (w *Writer) AddLeg(leg *Leg) {
 	}
 	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY ||
 		w.indexesFirstLegs && leg.State == pb.LegClaimed && leg.LegIndex == 0 {
-		w.queueTerm(&w.relayed, getHashlockTerm(&leg.Terms.Hashlock))
+		w.queueTerm(&w.relayed, &w.queues.relayed, getHashlockTerm(&leg.Terms.Hashlock))
 	}
 }
 
@@ -151,43 +150,43 @@ func (w *Writer) markEvent(first, second uint32) {
 }
 
 func (w *Writer) markActive(first, second uint32) {
-	for int(max(first, second)/64) >= len(w.isActive) {
-		w.isActive = append(w.isActive, 0)
-	}
+	w.markedAccounts = append(w.markedAccounts, first, second)
+}
+
+// IndexActivity adds the accounts that have become active, and every queued term, to their indexes. If defersChunks,
+// the result does not depend on when it is called, provided that a call precedes each other term of the activity index.
+func (w *Writer) IndexActivity() {
 	count := len(w.activeAccounts)
-	if cap(w.activeAccounts)-count < 2 {
-		w.activeAccounts = slices.Grow(w.activeAccounts, 2)
-	}
-	// A branch on the bit would be unpredictable, so each account is stored, and then counted unless it was active.
-	accounts := w.activeAccounts[:count+2]
-	for _, account := range [...]uint32{first, second} {
+	accounts := slices.Grow(w.activeAccounts, len(w.markedAccounts))[:count+len(w.markedAccounts)]
+	for _, account := range w.markedAccounts {
+		for int(account/64) >= len(w.isActive) {
+			w.isActive = append(w.isActive, 0)
+		}
+		// A branch on the bit would be unpredictable, so each account is stored, and then counted unless it was active.
 		word := &w.isActive[account/64]
 		accounts[count] = account
 		count += int(^*word >> (account % 64) & 1)
 		*word |= 1 << (account % 64)
 	}
-	w.activeAccounts = w.activeAccounts[:count]
-}
-
-// IndexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
-// depend on when it is called, provided that a call precedes each other term of that index.
-func (w *Writer) IndexActivity() {
-	for _, account := range w.activeAccounts[w.indexedCount:] {
-		w.queueTerm(&w.activity, uint64(account))
+	for _, account := range accounts[len(w.activeAccounts):count] {
+		w.queues.activity = append(w.queues.activity, uint64(account))
 	}
-	w.addQueuedTerms()
-	w.indexedCount = len(w.activeAccounts)
+	w.activeAccounts, w.markedAccounts = accounts[:count], w.markedAccounts[:0]
+	w.addQueuedTerms(&w.activity, &w.queues.activity)
+	w.addQueuedTerms(&w.closedIDs, &w.queues.closedIDs)
+	w.addQueuedTerms(&w.closings, &w.queues.closings)
+	w.addQueuedTerms(&w.relayed, &w.queues.relayed)
 }
 
 func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - hashTermBits) }
 
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
 	w.markActive(debtor, creditor)
-	w.queueTerm(&w.closedIDs, hashClosedID(closed.ID))
+	w.queueTerm(&w.closedIDs, &w.queues.closedIDs, hashClosedID(closed.ID))
 	if closed.CounterpartyID != "" && w.hasSearchIndexes {
-		w.queueTerm(&w.closedIDs, hashClosedID(closed.CounterpartyID))
+		w.queueTerm(&w.closedIDs, &w.queues.closedIDs, hashClosedID(closed.CounterpartyID))
 	}
-	w.addTerm(&w.closings, getClosingTerm(closed.Sequence, debtor, creditor))
+	w.queueTerm(&w.closings, &w.queues.closings, getClosingTerm(closed.Sequence, debtor, creditor))
 }
 
 // FinishEntry appends the entry's batch to history, unless it has no record.
@@ -210,7 +209,7 @@ func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte 
 	for _, account := range w.activeAccounts {
 		w.isActive[account/64] = 0
 	}
-	w.activeAccounts, w.indexedCount = w.activeAccounts[:0], 0
+	w.activeAccounts = w.activeAccounts[:0]
 	w.storeChunks()
 	history := w.history
 	w.history, w.lookup = nil, nil

@@ -23,8 +23,8 @@ var unstoredFields = []string{
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
-	"Writer.indexesFirstLegs", "Writer.queuedTerms", "Writer.termPrefetcher",
-	"Writer.indexedCount", "Table.entrySequence", "Table.entryOpenCount", "Partition.output",
+	"Writer.indexesFirstLegs", "Writer.queues", "Writer.termPrefetcher",
+	"Writer.markedAccounts", "Table.entrySequence", "Table.entryOpenCount", "Partition.output",
 	"Partition.prefetcher", "Partition.allocating", "Partition.attributes", "Partition.probing",
 	"Partition.taskPipeline", "Partition.taskPrefetcher",
 	// Positions in memory. The text that they refer to is stored.
