@@ -59,9 +59,7 @@ func (f filter) testFirstWords(key probe) uint64 {
 // mayContain has no branch on the block's words, so that the cache misses of
 // consecutive filters overlap.
 func (f filter) mayContain(key probe) bool {
-	block, result := f.getBlock(key), uint64(1)
-	for wordIndex := range block {
-		result &= block[wordIndex] >> (key.bitHash >> (6 * wordIndex) & 63)
-	}
-	return result != 0
+	block, hash := f.getBlock(key), key.bitHash
+	return block[0]>>(hash&63)&(block[1]>>(hash>>6&63))&(block[2]>>(hash>>12&63))&(block[3]>>(hash>>18&63))&
+		(block[4]>>(hash>>24&63))&(block[5]>>(hash>>30&63))&(block[6]>>(hash>>36&63))&(block[7]>>(hash>>42&63))&1 != 0
 }

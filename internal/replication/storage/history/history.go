@@ -151,6 +151,8 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 // and release none of the entry's output.
 func (h *History) EndEntry() error {
 	h.insertPendingIDs()
+	// The lists would keep flushed memtables and merged filters in memory.
+	h.ids.sources.clearLists()
 	if err := h.getFailure(); err != nil {
 		return err
 	}

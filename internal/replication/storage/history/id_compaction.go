@@ -35,6 +35,7 @@ func (h *History) startIDFlush(checkpoint *Checkpoint) *worker {
 	h.mutex.Lock()
 	ids.memtables = append(ids.memtables, replacement)
 	h.mutex.Unlock()
+	ids.sources.clearLists()
 	ids.lastFlush = h.runFlush(ids.lastFlush, func() error { return h.flushIDs(frozen, horizonMS, checkpoint) })
 	return ids.lastFlush
 }

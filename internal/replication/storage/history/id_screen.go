@@ -10,6 +10,50 @@ import (
 // screenedKeyCount keys are prefetched together, in each filter.
 const screenedKeyCount = 8
 
+// idSources covers every used ID, so that the applying goroutine can rule out a key without History.mutex. A lock
+// would wait for all of its outstanding stores. Flushes and merges only move IDs, so the lists stay complete until that
+// goroutine adds a memtable.
+type idSources struct {
+	// memtables is empty if the lists must be read again.
+	memtables []*idMemtable
+	filters   []filter
+}
+
+func (h *History) getIDSources() *idSources {
+	sources := &h.ids.sources
+	if len(sources.memtables) == 0 {
+		h.mutex.RLock()
+		sources.memtables = append(sources.memtables, h.ids.memtables...)
+		for _, run := range h.ids.runs {
+			sources.filters = append(sources.filters, run.filter)
+		}
+		h.mutex.RUnlock()
+	}
+	return sources
+}
+
+func (s *idSources) clearLists() {
+	clear(s.memtables)
+	clear(s.filters)
+	s.memtables, s.filters = s.memtables[:0], s.filters[:0]
+}
+
+// mayContain is false only if key has no record.
+func (s *idSources) mayContain(key idKey) bool {
+	hash, keyProbe := key.getHash(), key.getProbe()
+	for _, source := range s.memtables {
+		if source.index.FindFirst(hash) != compact.None {
+			return true
+		}
+	}
+	for _, source := range s.filters {
+		if source.mayContain(keyProbe) {
+			return true
+		}
+	}
+	return false
+}
+
 // ScreenIDs implements machine.History. It reads no file, and holds the lock only for the memtables, because a
 // PutID that meets it puts the applying goroutine to sleep.
 func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {

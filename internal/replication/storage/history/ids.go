@@ -17,11 +17,12 @@ const maxPendingIDs = 64
 // idStore holds the used IDs, which outlive the keys and the records. It is a
 // second log-structured merge tree, with fixed-width entries (journal/decisions/used-ids.md).
 type idStore struct {
-	// These three fields belong to the applying goroutine. History.mutex guards the others.
+	// These four fields belong to the applying goroutine. History.mutex guards the others.
 	lastFlush  *worker
 	prefetcher compact.Prefetcher
 	// pending holds the latest puts, which are inserted together so that their cache misses overlap.
 	pending []idEntry
+	sources idSources
 	// memtables and runs are ordered from the oldest to the newest. The last
 	// memtable takes the writes; the others are being flushed.
 	memtables []*idMemtable
@@ -38,24 +39,26 @@ func (h *History) ExpireIDs(horizonMS int64) {
 }
 
 // GetID implements machine.History.
-func (h *History) GetID(key machine.IDKey) (machine.IDRecord, bool) {
+func (h *History) GetID(encoded machine.IDKey) (machine.IDRecord, bool) {
 	h.insertPendingIDs()
-	found, isFound, _ := h.findID(newIDKey(key)) // EndEntry reports the failure.
+	key := newIDKey(encoded)
+	if !h.getIDSources().mayContain(key) {
+		return machine.IDRecord{}, false
+	}
+	found, isFound, _ := h.findID(key) // EndEntry reports the failure.
 	return getLiveRecord(&found, isFound, h.entry.idHorizonMS)
 }
 
 // PrefetchIDs implements machine.History.
 func (h *History) PrefetchIDs(keys []machine.IDKey) {
-	prefetcher := &h.ids.prefetcher
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	for _, encoded := range keys {
-		key := newIDKey(encoded)
-		for _, source := range h.ids.memtables {
+	prefetcher, sources := &h.ids.prefetcher, h.getIDSources()
+	for index := range keys {
+		key := newIDKey(keys[index])
+		for _, source := range sources.memtables {
 			source.index.Prefetch(prefetcher, key.getHash())
 		}
-		for _, source := range h.ids.runs {
-			compact.Prefetch(prefetcher, source.filter.getBlock(key.getProbe()))
+		for _, source := range sources.filters {
+			compact.Prefetch(prefetcher, source.getBlock(key.getProbe()))
 		}
 	}
 	prefetcher.Flush()
