@@ -72,6 +72,7 @@
 - [A ledger's state in slabs, and legs that name a pair](ledger-slabs.md)
 - [What a ledger keeps in memory, and how it finds the rest](ledger-state.md)
 - [The ledger's tables are packages](ledger-tables.md)
+- [How many workers a ledger uses](ledger-worker-count.md)
 - [The load generator](load-generator.md)
 - [Running and breaking 48 processes without privileges](local-cluster.md)
 - [A window for the cycles that await an agent](lock-window.md)

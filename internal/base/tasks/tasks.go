@@ -72,6 +72,8 @@ type Pool struct {
 	changeCount             atomic.Uint64
 	isClosed, isOwnerAsleep atomic.Bool
 	wakeUps                 chan struct{}
+	// savedTime is the result of Close so far.
+	savedTime atomic.Int64
 }
 
 // NewPool returns a pool with up to workerCount goroutines besides its owner. The owner calls Close.
@@ -111,20 +113,27 @@ func (p *Pool) Await(task *Task) {
 			claimed = p.claimOldest()
 		}
 		if claimed != nil {
-			p.runTask(claimed)
-		} else if !task.IsDone() && !p.pollForChange(changeCount) {
-			p.sleepUntilChange(changeCount)
+			claimed.run()
+			p.finishTask(claimed)
+		} else if !task.IsDone() {
+			start := time.Now()
+			if !p.pollForChange(changeCount) {
+				p.sleepUntilChange(changeCount)
+			}
+			p.savedTime.Add(-int64(time.Since(start)))
 		}
 	}
 }
 
-// Close returns once every task is done. The workers then exit.
-func (p *Pool) Close() {
+// Close returns once every task is done. The workers then exit. savedTime is the time for which they have run tasks,
+// less that for which the owner has waited for them. It may be negative.
+func (p *Pool) Close() (savedTime time.Duration) {
 	for task := p.oldest.Load(); task != nil; task = task.next.Load() {
 		p.Await(task)
 	}
 	p.isClosed.Store(true)
 	p.changeCount.Add(1)
+	return time.Duration(p.savedTime.Load())
 }
 
 func (p *Pool) claimOldest() *Task {
@@ -135,8 +144,7 @@ func (p *Pool) claimOldest() *Task {
 	return task
 }
 
-func (p *Pool) runTask(task *Task) {
-	task.run()
+func (p *Pool) finishTask(task *Task) {
 	task.isDone.Store(true)
 	p.changeCount.Add(1)
 	if p.isOwnerAsleep.Load() && p.isOwnerAsleep.CompareAndSwap(true, false) {
@@ -151,7 +159,10 @@ func (p *Pool) runWorker() {
 	for {
 		changeCount := p.changeCount.Load()
 		if claimed := p.claimOldest(); claimed != nil {
-			p.runTask(claimed)
+			start := time.Now()
+			claimed.run()
+			p.savedTime.Add(int64(time.Since(start)))
+			p.finishTask(claimed)
 		} else if p.isClosed.Load() || !p.pollForChange(changeCount) {
 			return
 		}

@@ -39,6 +39,23 @@ func TestEachTaskRunsOnceAfterItsDependencies(t *testing.T) {
 	}
 }
 
+func TestCloseReportsOnlyTheTimeOfWorkers(t *testing.T) {
+	const taskDuration = 5 * time.Millisecond
+	unassisted := tasks.NewPool(0)
+	unassisted.Add(func() { time.Sleep(taskDuration) })
+	if savedTime := unassisted.Close(); savedTime != 0 {
+		t.Errorf("worker_count=0 has saved_time=%v, expected 0", savedTime)
+	}
+	assisted := tasks.NewPool(1)
+	task := assisted.Add(func() { time.Sleep(taskDuration) })
+	for !task.IsDone() {
+		time.Sleep(time.Millisecond)
+	}
+	if savedTime := assisted.Close(); savedTime < taskDuration {
+		t.Errorf("worker_count=1 has saved_time=%v, expected at least %v", savedTime, taskDuration)
+	}
+}
+
 func TestAwaitOutlastsItsPolling(t *testing.T) {
 	pool := tasks.NewPool(1)
 	defer pool.Close()

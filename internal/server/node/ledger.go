@@ -34,10 +34,10 @@ type ledgerRole struct {
 func startLedger(environment *Environment) error {
 	var load applyLoad
 	state, migration := newLedgerState(environment.Cluster, environment.ID.Group, func(payloadBytes int) int {
-		if !load.beginEntry(time.Now(), payloadBytes) {
-			return 0
+		if workerCount := load.beginEntry(time.Now(), payloadBytes); workerCount > 0 {
+			return min(workerCount, countSpareThreads())
 		}
-		return countSpareThreads()
+		return 0
 	})
 	role := &ledgerRole{
 		environment: environment,
@@ -48,7 +48,7 @@ func startLedger(environment *Environment) error {
 	var err error
 	hooks := replica.Hooks{
 		GetOwner:     ledger.GetRequestOwner,
-		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
+		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now(), state.TakeSavedTime()) },
 		ReduceRecord: journal.ReduceBatch, NewPredictor: state.NewPredictor,
 	}
 	role.member, err = environment.StartReplica(forwardingLedger{role.state, role}, migration, hooks)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/tasks"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -33,6 +35,13 @@ type workerState struct {
 	invalidatedHashes compact.HashFilter
 	// closedIDs are from recycled blocks. They wait until the applying goroutine has time, or needs them.
 	closedIDs []debts.ClosedID
+	savedTime time.Duration
+}
+
+// TakeSavedTime returns the sum of the results of tasks.Pool.Close since its last call.
+func (l *Ledger) TakeSavedTime() (savedTime time.Duration) {
+	savedTime, l.savedTime = l.savedTime, 0
+	return savedTime
 }
 
 // startWorkers precedes the first record of an entry. It sets l.pool if the entry has workers.
@@ -72,7 +81,7 @@ func (l *Ledger) stopWorkers() {
 		l.recycleOldestBlock()
 	}
 	l.archiveClosedIDs(&l.closedIDs)
-	l.pool.Close()
+	l.savedTime += l.pool.Close()
 	l.chunks.stopPreparing()
 	blockPool.Put(l.records.block)
 	l.pool, l.records.block, l.defersDebts = nil, nil, false

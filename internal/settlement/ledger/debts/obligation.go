@@ -1,6 +1,8 @@
 package debts
 
 import (
+	"unsafe"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -29,6 +31,9 @@ type Obligation struct {
 	debtDigest       uint64
 	debtor, creditor int32
 }
+
+// This does not compile if flags, which a tree's rank includes, leaves those 32 bytes.
+const _ = 31 - unsafe.Offsetof(Obligation{}.flags)
 
 // Flags is a bit set. The exported flags are the conditions that keep new legs from an obligation.
 type Flags uint8
