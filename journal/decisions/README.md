@@ -114,6 +114,7 @@
 - [Gateways keep a settlement bound](settlement-bound.md)
 - [A load generator and an audit on several machines](several-runners.md)
 - [A shard's takeover under load](shard-takeover.md)
+- [Ledgers wait for another group's sync of the log archive](shared-archive-syncs.md)
 - [How soon a silent leader is replaced](silent-leader.md)
 - [One simulation engine](simulation-engine.md)
 - [Deterministic simulation](simulation.md)

@@ -81,7 +81,9 @@ type Store struct {
 	segments    []*segment
 	buffer      []byte
 	recordCount uint64
-	uploadCount uint64
+	// lastWriteSynced is closed once the last record is durable. It is nil before the first one.
+	lastWriteSynced chan struct{}
+	uploadCount     uint64
 	// activeUploadCount calls of SaveSnapshot are running.
 	activeUploadCount int
 	checkpoints       map[*Checkpoint]struct{}
@@ -185,7 +187,7 @@ func (s *Store) addRecord(record *pb.StoredArchiveRecord) error {
 	}
 	record.TimeMs = max(s.catalog.TimeMs, s.options.Now().UnixMilli())
 	if len(s.buffer) == 0 {
-		s.buffer = disk.AppendFrame(s.buffer, s.getLastSegment().header.Id)
+		s.buffer, s.lastWriteSynced = disk.AppendFrame(s.buffer, s.getLastSegment().header.Id), make(chan struct{})
 	}
 	s.buffer = disk.AppendMessageFrame(s.buffer, record)
 	s.recordCount++

@@ -337,3 +337,39 @@ func TestRemovedGroupKeepsNoSegment(t *testing.T) {
 		t.Errorf("segments=%v and groups=%+v, expected one of each", segments, groups)
 	}
 }
+
+func TestWatchSyncEndsOnlyWithASuccessfulSyncOfTheLastRecord(t *testing.T) {
+	t.Parallel()
+	var beforeWrite func() error
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && beforeWrite != nil {
+			return beforeWrite()
+		}
+		return nil
+	})), "a")
+	isClosed := func(synced <-chan struct{}) bool {
+		select {
+		case <-synced:
+			return true
+		default:
+			return false
+		}
+	}
+	require.NoError(t, archivetest.AppendEntries(store, "a", 1))
+	first := store.WatchSync()
+	var second <-chan struct{}
+	beforeWrite = func() error {
+		err := archivetest.AppendEntries(store, "a", 1)
+		if second = store.WatchSync(); isClosed(first) {
+			t.Error("a record counts as durable before its write")
+		}
+		return err
+	}
+	if require.NoError(t, store.Sync()); !isClosed(first) || isClosed(second) {
+		t.Errorf("after a sync, the record before it has is_closed=%t and that during it %t, expected true and false", isClosed(first), isClosed(second))
+	}
+	beforeWrite = func() error { return errorfs.ErrInjected }
+	if requireError(t, store.Sync(), errorfs.ErrInjected); isClosed(second) {
+		t.Error("a record counts as durable after a failed write")
+	}
+}

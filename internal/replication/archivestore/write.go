@@ -29,6 +29,13 @@ func (s *Store) Sync() error {
 	return s.flushBuffer(false, nil)
 }
 
+// WatchSync returns a channel that is closed once another call has made every earlier record durable, which may never happen.
+func (s *Store) WatchSync() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastWriteSynced
+}
+
 // flushBuffer requires writeMutex. It seals the segment if that is full, or if mustSeal is set.
 // It calls capture, unless that is nil, with mutex held and at the position that becomes durable.
 func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size int64)) error {
@@ -37,7 +44,7 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 		defer s.mutex.Unlock()
 		return s.err
 	}
-	buffer, recordCount, written := s.buffer, s.recordCount, s.getLastSegment()
+	buffer, recordCount, written, synced := s.buffer, s.recordCount, s.getLastSegment(), s.lastWriteSynced
 	offset, size := written.size, written.size+int64(len(buffer))
 	s.buffer, s.spareBuffer = s.spareBuffer[:0], nil
 	if capture != nil {
@@ -62,6 +69,9 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.syncedCount, written.size = recordCount, size
+	if len(buffer) > 0 {
+		close(synced)
+	}
 	return nil
 }
 

@@ -26,6 +26,8 @@ const (
 	// still, in the archive's.
 	commitReportInterval = 100 * time.Millisecond
 	leasePollInterval    = 5 * time.Millisecond
+	// maxSyncDelay limits pb.ArchiveRequest.max_sync_delay_ns to a small part of a leader's timeouts.
+	maxSyncDelay = 25 * time.Millisecond
 )
 
 var errStatusStopped = status.Error(codes.Unavailable, ErrStopped.Error())
@@ -116,6 +118,25 @@ func (s *Service) Ping(_ *pb.ArchiveEmpty, stream pb.LogArchiveService_PingServe
 type pendingResponse struct {
 	response  *pb.ArchiveResponse
 	committed core.CommitBound
+	// Until syncDueAt, the response may wait for another group's sync, which closes synced.
+	syncDueAt time.Time
+	synced    <-chan struct{}
+}
+
+// waitForOtherSync reports whether the response needs no sync of its own.
+func (r *pendingResponse) waitForOtherSync() bool {
+	delay := time.Until(r.syncDueAt)
+	if delay <= 0 {
+		return false
+	}
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-r.synced:
+		return true
+	case <-timer.C:
+		return false
+	}
 }
 
 // commitReport describes a call of OnCommitted.
@@ -146,7 +167,7 @@ func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
 				if next == nil {
 					continue
 				}
-				if err = s.sendResponse(stream, next.response); err == nil && reported.isSupersededBy(next.committed) {
+				if err = s.sendResponse(stream, next); err == nil && reported.isSupersededBy(next.committed) {
 					reported = commitReport{timeMS: next.committed.TimeMS, sentAt: time.Now()}
 					s.config.OnCommitted(group, next.committed)
 				}
@@ -180,20 +201,26 @@ func (s *Service) receiveRequests(
 		next := &pendingResponse{response: response}
 		if response.IsAppended {
 			next.committed = core.CommitBound{Term: request.Committed.GetTerm(), Index: request.Committed.GetIndex(), TimeMS: request.CommittedTimeMs}
+			next.syncDueAt, next.synced = time.Now().Add(min(time.Duration(request.MaxSyncDelayNs), maxSyncDelay)), s.config.Store.WatchSync()
+		}
+		if replaced := pending.Load(); replaced != nil && replaced.syncDueAt.Before(next.syncDueAt) {
+			next.syncDueAt = replaced.syncDueAt
 		}
 		pending.Store(next)
 		wait.NotifyWaiter(signal)
 	}
 }
 
-func (s *Service) sendResponse(stream pb.LogArchiveService_AppendServer, response *pb.ArchiveResponse) error {
-	startedAt := time.Now()
-	if err := s.config.Store.Sync(); err != nil {
-		return s.reportFailure(err)
+func (s *Service) sendResponse(stream pb.LogArchiveService_AppendServer, next *pendingResponse) error {
+	if !next.waitForOtherSync() {
+		startedAt := time.Now()
+		if err := s.config.Store.Sync(); err != nil {
+			return s.reportFailure(err)
+		}
+		// A call may wait for another's write before its own.
+		s.congestion.ObserveLogWrite(time.Since(startedAt) / 2)
 	}
-	// A call may wait for another's write before its own.
-	s.congestion.ObserveLogWrite(time.Since(startedAt) / 2)
-	return stream.Send(response)
+	return stream.Send(next.response)
 }
 
 func (s *Service) reportFailure(err error) error {

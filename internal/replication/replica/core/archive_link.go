@@ -16,6 +16,10 @@ const (
 	archiveSilenceTimeout = 200 * time.Millisecond
 	// archiveResponseTimeout is the silence after which the requests in flight count as lost.
 	archiveResponseTimeout = 5 * time.Second
+	// The archive may wait for another group's sync during 1/commitDelayPerSyncDelay of the commit delay beyond
+	// archiveRoundReserve. See journal/decisions/shared-archive-syncs.md.
+	archiveRoundReserve     = 20 * time.Millisecond
+	commitDelayPerSyncDelay = 4
 	// archiveSnapshotInterval separates the end of a snapshot's transfer from the next one.
 	archiveSnapshotInterval = time.Second
 	// maxArchiveBacklogBytes bounds the log that a leader keeps for an archive that is behind or down.
@@ -193,6 +197,9 @@ func (c *Core) sendArchiveAppend() {
 		Entries: EncodeArchiveEntries(entries), ChainStart: a.chainStart,
 		LeaseToken: c.lease.takeCommittedToken(min(c.hardState.GetCommit(), sent.last.index)),
 		Committed:  c.describePosition(sent.last),
+	}
+	if sent.isCurrent {
+		request.MaxSyncDelayNs = int64(max(c.getCommitDelay()-archiveRoundReserve, 0) / commitDelayPerSyncDelay)
 	}
 	if c.applied.Index <= sent.last.index {
 		request.Committed = c.describePosition(logPosition{term: c.applied.Term, index: c.applied.Index})
