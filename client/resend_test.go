@@ -141,7 +141,7 @@ type retryingProxy struct {
 }
 
 func (retryingProxy) PostObligation(context.Context, *pb.PostObligationRequest) (*pb.WriteResult, error) {
-	return nil, contract.EncodeError(pb.NewError(codeUnauthenticated, "the token has expired"))
+	return nil, contract.EncodeError(pb.NewError(codeUnauthenticated, "the token is revoked"))
 }
 
 // See journal/bugs/api/sdk-hidden-resend.md.

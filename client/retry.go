@@ -99,6 +99,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 					}
 				}
 				usedToken, gatewayIndex := httpClient.getToken(), httpClient.transport.currentIndex.Load()
+				startedAt := time.Now()
 				response, err := call(ctx, request)
 				if isThrottled {
 					state.endAttempt(GetError(err))
@@ -116,11 +117,11 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 				apiError := classifyUnaryError(request, err)
 				httpClient.transport.leaveIfUnavailable(gatewayIndex, apiError)
 				isRetryable := apiError.Retryable || httpClient.isRenewed(apiError, usedToken)
-				if mayHaveApplied {
+				isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
+				if mayHaveApplied || isWrite && hasExpiredWithin(apiError, time.Since(startedAt)) {
 					apiError = keepUncertainty(apiError)
 				}
-				mayHaveApplied = mayHaveApplied ||
-					isUncertain(apiError) && request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
+				mayHaveApplied = mayHaveApplied || isUncertain(apiError) && isWrite
 				if !isRetryable || !isIdempotent || time.Now().After(state.deadline) {
 					return nil, apiError
 				}

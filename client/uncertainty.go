@@ -2,6 +2,7 @@ package client
 
 import (
 	"regexp"
+	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -13,6 +14,12 @@ var storedUnknownLedger = regexp.MustCompile(`ledger=\d+ is retired|was rejected
 // isUncertain reports whether the attempt that ended with err may have applied.
 func isUncertain(err *pb.Error) bool {
 	return err.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || err.GetCode() == pb.ErrorCode_ERROR_CODE_INTERNAL
+}
+
+// hasExpiredWithin reports whether err refuses a token that was valid at the start of an attempt with duration. A proxy may
+// then have resent a write that had applied.
+func hasExpiredWithin(err *pb.Error, duration time.Duration) bool {
+	return err.ExpiredForMs > 0 && err.ExpiredForMs <= duration.Milliseconds()+1
 }
 
 // IsVerdict reports whether a write that ended with err, or nil, would get the same answer at every attempt.

@@ -18,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -30,6 +31,7 @@ type ruleTests map[string]func(*testing.T, startDriverFunc)
 // sharedRules holds for all three SDKs.
 var sharedRules = ruleTests{
 	"answers after an uncertain attempt": checkAnswersAfterUncertainty,
+	"expiry during an attempt":           checkExpiryDuringAnAttempt,
 	"oversized request":                  checkOversizedRequest,
 	"frozen gateway":                     checkFrozenGateway,
 	"untrusted gateway":                  checkUntrustedGateway,
@@ -83,6 +85,22 @@ func checkAnswersAfterUncertainty(t *testing.T, start startDriverFunc) {
 	expectAnswer("post", "UNKNOWN_LEDGER", "is_verdict=true")
 	expectAnswer("batch", "UNAVAILABLE")
 	expectAnswer("batch", "resent=true")
+}
+
+// A proxy may have resent the first post. The second has begun with an expired token.
+func checkExpiryDuringAnAttempt(t *testing.T, start startDriverFunc) {
+	var attemptCount atomic.Int64
+	gateway := &mockGateway{write: func([]string) (*pb.WriteBatchResponse, error) {
+		rejection := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token has expired")
+		if rejection.ExpiredForMs = time.Hour.Milliseconds(); attemptCount.Add(1) == 1 {
+			rejection.ExpiredForMs = 20
+			time.Sleep(30 * time.Millisecond)
+		}
+		return nil, contract.EncodeError(rejection)
+	}}
+	expectAnswer := gateway.startClient(t, start, 1)
+	expectAnswer("post", "UNAVAILABLE")
+	expectAnswer("post", "UNAUTHENTICATED")
 }
 
 func checkOversizedRequest(t *testing.T, start startDriverFunc) {

@@ -19,9 +19,15 @@ with `UNAVAILABLE`.
 **Test.** `TestResetOfASentRequestKeepsUncertainty`, `TestUnimplementedStatusIsNoVerdict` and
 `TestEveryErrorExceptAVerdictNamesTheRequestID`.
 
+## A token that expires before a proxy's resend
+
+The gateway now says how long ago the token expired. If the call has lasted that long, an earlier copy may have applied, and all three SDKs report `UNAVAILABLE`, or retry with a renewed token.
+A direct call that crosses the expiry is then uncertain too. The rule is tested in `sharedRules`, and the field by `TestRefusalOfAnExpiredTokenHasItsAge`.
+
 ## Still open
 
-A proxy's resend that a gateway rejects has the same response as a rejected first attempt, so no rule in the SDK can tell them apart.
+That leaves a revocation, a replaced key, an overload that outlasts the retries, and an expiry within the difference of two gateways' clocks. A revocation has no time, and takes up to 2.5 s to act, so the same rule would hide `UNAUTHENTICATED` from direct calls.
+Answering a revoked token from the stored verdicts would let it probe IDs, and would miss an attempt in flight. Such a resend has the same response as a rejected first attempt, so no rule in the SDK can tell them apart.
 The expected failure is `TestKnownIssueErrorOfAProxysResendIsUncertain`.
 
 **Failed attempt.** The unary interceptor reported every error of a write that is no verdict as `UNAVAILABLE`. That test then passed, but

@@ -671,7 +671,10 @@ type Error struct {
 	// Set if a ledger has rejected an attempt to post an obligation: the lowest attempt that it would consider anew.
 	NextAttempt uint32 `protobuf:"varint,10,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	// Set if an overloaded gateway has refused the call unread. Send it no call but locks and claims for this long.
-	RetryAfterMs  int64 `protobuf:"varint,11,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs int64 `protobuf:"varint,11,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// Set if the token has expired: how long before the gateway's check, rounded up. If the call has lasted that long, a proxy
+	// may have sent it before, and that attempt may have applied.
+	ExpiredForMs  int64 `protobuf:"varint,12,opt,name=expired_for_ms,json=expiredForMs,proto3" json:"expired_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +747,13 @@ func (x *Error) GetNextAttempt() uint32 {
 func (x *Error) GetRetryAfterMs() int64 {
 	if x != nil {
 		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Error) GetExpiredForMs() int64 {
+	if x != nil {
+		return x.ExpiredForMs
 	}
 	return 0
 }
@@ -2613,7 +2623,7 @@ var File_cervane_v1_types_proto protoreflect.FileDescriptor
 const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/types.proto\x12\n" +
-	"cervane.v1\"\xd8\x01\n" +
+	"cervane.v1\"\xfe\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cervane.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -2621,7 +2631,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\x12!\n" +
 	"\fnext_attempt\x18\n" +
 	" \x01(\rR\vnextAttempt\x12$\n" +
-	"\x0eretry_after_ms\x18\v \x01(\x03R\fretryAfterMs\"@\n" +
+	"\x0eretry_after_ms\x18\v \x01(\x03R\fretryAfterMs\x12$\n" +
+	"\x0eexpired_for_ms\x18\f \x01(\x03R\fexpiredForMs\"@\n" +
 	"\fAcceptedLoss\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xa7\x06\n" +

@@ -48,6 +48,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredForMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredForMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RetryAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -1805,6 +1810,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.RetryAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
+	if m.ExpiredForMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredForMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2640,6 +2648,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryAfterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredForMs", wireType)
+			}
+			m.ExpiredForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredForMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

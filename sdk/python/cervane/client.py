@@ -108,10 +108,12 @@ class Client:
             request.get("requestId") or request.get("request_id")
         )
         while True:
-            token = self._token
+            token, started_at = self._token, time.monotonic()
             try:
                 return self._transport.call_method(method, token, request), is_uncertain
             except CervaneError as error:
+                if error.has_expired_within(time.monotonic() - started_at) and not method.startswith(_READ_PREFIXES):
+                    is_uncertain = True
                 is_safe = self._is_retryable(error, token) and (is_repeatable or not error.may_have_applied)
                 if not is_safe or time.monotonic() > deadline:
                     raise error.keep_uncertainty() if is_uncertain else error

@@ -25,6 +25,7 @@ class CervaneError(Exception):
         self.next_attempt = int((detail or {}).get("nextAttempt", 0))
         self.backup_cursor = int((detail or {}).get("backupCursor", 0))
         self.retry_after_seconds = int((detail or {}).get("retryAfterMs", 0)) / 1000
+        self._expired_for_ms = int((detail or {}).get("expiredForMs", 0))
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Let a worker process return the error."""
@@ -56,6 +57,10 @@ class CervaneError(Exception):
         if self.code == "UNKNOWN_LEDGER":
             return bool(_STORED_UNKNOWN_LEDGER.search(self._message))
         return not self.retryable and self.code not in _ATTEMPT_CODES
+
+    def has_expired_within(self, seconds: float) -> bool:
+        """Whether the token was valid at the start of an attempt of that length, which a proxy may have resent."""
+        return 0 < self._expired_for_ms <= seconds * 1000 + 1
 
     def keep_uncertainty(self) -> "CervaneError":
         """Return what to report if an earlier attempt may have applied."""

@@ -135,10 +135,12 @@ export class Client {
     const isRepeatable = !UNREPEATABLE_METHODS.includes(method) || Boolean(request.requestId || request.request_id);
     for (let failureCount = 0, isUncertain = false; ; failureCount++) {
       const token = this.#token;
+      const startedAtMs = performance.now();
       try {
         return {response: await this.#transport.callMethod<Response>(method, token, request), isUncertain};
       } catch (cause) {
         const error = requireApiError(cause);
+        isUncertain ||= error.hasExpiredWithin(performance.now() - startedAtMs) && !READ_METHOD.test(method);
         const isSafe = this.#isRetryable(error, token) && (isRepeatable || !error.mayHaveApplied);
         if (!isSafe || this.#isClosed || performance.now() > deadlineMs) {
           throw isUncertain ? error.keepUncertainty() : error;

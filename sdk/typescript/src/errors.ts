@@ -8,6 +8,7 @@ export interface ErrorDetail {
   nextAttempt?: number;
   backupCursor?: string;
   retryAfterMs?: string;
+  expiredForMs?: string;
 }
 
 /** An error of the Connect protocol. */
@@ -32,6 +33,7 @@ export class CervaneError extends Error {
   readonly nextAttempt: number;
   readonly backupCursor: bigint;
   readonly retryAfterMs: number;
+  readonly #expiredForMs: number;
 
   constructor(detail: ErrorDetail) {
     const code = detail.code.replace('ERROR_CODE_', '');
@@ -41,6 +43,7 @@ export class CervaneError extends Error {
     this.nextAttempt = detail.nextAttempt ?? 0;
     this.backupCursor = BigInt(detail.backupCursor ?? 0);
     this.retryAfterMs = Number(detail.retryAfterMs ?? 0);
+    this.#expiredForMs = Number(detail.expiredForMs ?? 0);
   }
 
   static fromStatus({code = 'unknown', message = code, details = []}: RpcStatus): CervaneError {
@@ -58,6 +61,11 @@ export class CervaneError extends Error {
   get isVerdict(): boolean {
     return this.code === 'UNKNOWN_LEDGER' ? STORED_UNKNOWN_LEDGER.test(this.message)
       : !this.retryable && !ATTEMPT_CODES.includes(this.code);
+  }
+
+  /** Whether the token was valid at the start of an attempt of durationMs, which a proxy may have resent. */
+  hasExpiredWithin(durationMs: number): boolean {
+    return this.#expiredForMs > 0 && this.#expiredForMs <= durationMs + 1;
   }
 
   /** Returns what to report if an earlier attempt may have applied. */

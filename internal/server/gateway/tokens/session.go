@@ -3,7 +3,11 @@ package tokens
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
@@ -86,7 +90,7 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	s.mutex.Unlock()
 	if isCached && verified.keyContext.Err() == nil {
 		if !time.Now().Before(verified.claims.ExpiresAt) {
-			return verified, errTokenExpired
+			return verified, addExpiryAge(errTokenExpired, verified.claims)
 		}
 		return verified, nil
 	}
@@ -94,7 +98,13 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	var err error
 	verified.claims, err = s.config.Verifier.VerifyToken(token)
 	if err != nil {
-		return verified, pb.NewError(apierror.Unauthenticated, "verify the token: %v", err)
+		rejection := pb.NewError(apierror.Unauthenticated, "verify the token: %v", err)
+		if errors.Is(err, jwt.ErrTokenExpired) {
+			if claims, err := s.config.Verifier.VerifySignature(token); err == nil {
+				rejection = addExpiryAge(rejection, claims)
+			}
+		}
+		return verified, rejection
 	}
 	s.queueRecord(verified.claims)
 	s.mutex.Lock()
@@ -104,6 +114,13 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	}
 	s.verified[token] = verified
 	return verified, nil
+}
+
+// addExpiryAge returns a copy of rejection with pb.Error.expired_for_ms.
+func addExpiryAge(rejection *pb.Error, expired auth.Claims) *pb.Error {
+	rejection = proto.CloneOf(rejection)
+	rejection.ExpiredForMs = max(time.Since(expired.ExpiresAt).Milliseconds(), 0) + 1
+	return rejection
 }
 
 // checkEpoch refuses a token whose epoch has not begun, because the next revocation of its member would not end it.

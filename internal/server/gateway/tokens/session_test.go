@@ -215,3 +215,22 @@ func TestSubmissionIsUncertainAfterItsTokenHasEnded(t *testing.T) {
 	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
 	apitest.ExpectError(t, calls.Wait(), apierror.Unavailable, "revoked")
 }
+
+// The first gateway has verified the token before its expiry, and the second has not.
+func TestRefusalOfAnExpiredTokenHasItsAge(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	request := newIssueRequest("alice")
+	request.LifetimeMs = 2000
+	issued, err := p.operators[0].IssueToken(ctx, request)
+	require.NoError(t, err)
+	_, _ = p.newTokenClient(0, issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})
+	expiresAt := time.UnixMilli(issued.Identity.ExpiresAtMs)
+	time.Sleep(time.Until(expiresAt) + 100*time.Millisecond)
+	for index := range 2 {
+		_, err := p.newTokenClient(index, issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})
+		if ageMS := client.GetError(err).GetExpiredForMs(); ageMS < 100 || ageMS > time.Since(expiresAt).Milliseconds()+1 {
+			t.Errorf("gateway %d has error=%v and expired_for_ms=%d, expected the time since %s", index, err, ageMS, expiresAt)
+		}
+	}
+}
