@@ -111,8 +111,8 @@ type backlogResult struct {
 	congestionLimit uint64
 }
 
-// answerReserves plays a ledger that answers reservesPerSecond for durationMS, in order.
-func answerReserves(t *testing.T, leader *driver.Driver, reservesPerSecond int, durationMS int64) (result backlogResult) {
+// answerReserves plays a ledger that answers reservesPerSecond for durationMS, in order, and each after at least minLatencyMS.
+func answerReserves(t *testing.T, leader *driver.Driver, reservesPerSecond int, minLatencyMS, durationMS int64) (result backlogResult) {
 	type queuedCall struct {
 		*driver.Call
 		response             []byte
@@ -140,7 +140,7 @@ func answerReserves(t *testing.T, leader *driver.Driver, reservesPerSecond int, 
 					&wire.LegStatus{LegIndex: command.LegIndex, State: pb.LegLocked})
 			}
 			busyUntilMS = max(busyUntilMS, nowMS) + int64(1000*added.commandCount/reservesPerSecond)
-			added.answerAtMS = busyUntilMS
+			added.answerAtMS = max(busyUntilMS, nowMS+minLatencyMS)
 			queue = append(queue, added)
 		}
 		for _, proposal := range output.Proposals {
@@ -154,7 +154,7 @@ func answerReserves(t *testing.T, leader *driver.Driver, reservesPerSecond int, 
 
 func TestSlowLedgerGetsOnlyWhatItAnswersInTime(t *testing.T) {
 	const reservesPerSecond, seconds, expectedMaxLatencyMS = 1_000, 20, 1_500
-	result := answerReserves(t, startBacklog(20_000), reservesPerSecond, seconds*1000)
+	result := answerReserves(t, startBacklog(20_000), reservesPerSecond, 0, seconds*1000)
 	if result.maxLatencyMS > expectedMaxLatencyMS || result.answeredCount < reservesPerSecond*seconds*9/10 {
 		t.Errorf("result=%+v, expected a latency of at most %d ms at 90%% of %d Reserves/s", result, expectedMaxLatencyMS, reservesPerSecond)
 	}
@@ -165,9 +165,17 @@ func TestSlowLedgerGetsOnlyWhatItAnswersInTime(t *testing.T) {
 
 func TestFastLedgerGetsABacklogAtItsFullRate(t *testing.T) {
 	const cycleCount, reservesPerSecond = 50_000, 100_000
-	result := answerReserves(t, startBacklog(cycleCount), reservesPerSecond, 1_100)
+	result := answerReserves(t, startBacklog(cycleCount), reservesPerSecond, 0, 1_100)
 	if result.answeredCount != 2*cycleCount || result.congestionLimit != 0 {
 		t.Errorf("result=%+v, expected %d answers and no congestion limit", result, 2*cycleCount)
+	}
+}
+
+func TestLedgerWithSlowSyncsGetsTheReservesOfAFullLoad(t *testing.T) {
+	const cycleCount, reservesPerSecond, latencyMS = 200_000, 1_000_000, 200
+	// That is 100,000 a second, and 16,384 in each round trip would be 82,000.
+	if result := answerReserves(t, startBacklog(cycleCount), reservesPerSecond, latencyMS, 4_000); result.answeredCount != 2*cycleCount {
+		t.Errorf("result=%+v, expected %d answers", result, 2*cycleCount)
 	}
 }
 

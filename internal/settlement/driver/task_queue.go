@@ -22,6 +22,9 @@ const (
 	// make the ledger refuse postings. See journal/decisions/shard-takeover.md.
 	baseUnansweredReserves = 16_384
 	reservesPerMS          = 200
+	// It may also have 1/reserveWindowDivisor of its window, which it answers in about 100 ms. With the fixed part alone, an
+	// answer time of 160 ms would limit the busiest ledger of 540,000 postings/s.
+	reserveWindowDivisor = 10
 )
 
 // taskQueue holds the tasks of one CallKind for one ledger: a few at most for each cycle in flight.
@@ -46,7 +49,7 @@ func (l *link) maySend(kind CallKind, nowMS int64) bool {
 	limit, queue := maxUnansweredCommands, &l.queues[kind]
 	switch kind {
 	case CallNewWork:
-		limit = baseUnansweredReserves + reservesPerMS*int(l.commitDelayMS)
+		limit = baseUnansweredReserves + reservesPerMS*int(l.commitDelayMS) + queue.window.size/reserveWindowDivisor
 	case CallQuery:
 		limit = maxUnansweredQueries
 	}
