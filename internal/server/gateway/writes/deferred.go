@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/access"
-	"github.com/cervane/cervane/internal/server/gateway/itemstream"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -69,7 +68,7 @@ func listReferences(writes []deferredWrite) []members.Reference {
 }
 
 // resolveDeferredWrites waits for the registry. It then adds each deferred write to the plan, or its error to queue.
-func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *itemstream.Queue[*pb.WriteResult]) {
+func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueue) {
 	if len(p.deferred) == 0 {
 		return
 	}
@@ -108,7 +107,7 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *itemstream
 		if p.isOrdered && refusals[write.ledger-1] == nil {
 			refusals[write.ledger-1] = wire.NewLaterWriteError(err)
 		}
-		result := &pb.WriteResult{Index: write.index, Error: err}
+		result := wrapResult(&pb.WriteResult{Index: write.index, Error: err})
 		p.service.metrics.countWrites(result)
 		queue.AddResults(result)
 	}
@@ -171,7 +170,7 @@ func (w *deferredWrite) applyCheck(result *pb.LedgerResult) {
 // submitDeferredWrites resolves and submits the deferred writes in the
 // background, so that they delay no other write of their stream.
 func (p *writePlan) submitDeferredWrites(
-	ctx context.Context, capacity *semaphore.Weighted, queue *itemstream.Queue[*pb.WriteResult],
+	ctx context.Context, capacity *semaphore.Weighted, queue *resultQueue,
 ) {
 	writeCount := int64(len(p.deferred))
 	if writeCount == 0 {

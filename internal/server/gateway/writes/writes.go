@@ -81,7 +81,7 @@ func (s *Service) WriteStream(
 ) error {
 	deferredWrites := semaphore.NewWeighted(maxDeferredWrites)
 	start := func(
-		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *itemstream.Queue[*pb.WriteResult],
+		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *resultQueue,
 	) (writeCount int, sizeError *pb.Error) {
 		decodeError := useWrites(request, func(writes []*pb.Write) {
 			if sizeError = apierror.ValidateBatchSize("writes", len(writes)); sizeError != nil {
@@ -96,7 +96,7 @@ func (s *Service) WriteStream(
 					err = plan.addWrite(index, offset)
 				}
 				if err != nil {
-					queue.AddResults(&pb.WriteResult{Index: index, Error: err})
+					queue.AddResults(wrapResult(&pb.WriteResult{Index: index, Error: err}))
 				}
 			}
 			plan.submitWrites(queue)
@@ -105,9 +105,7 @@ func (s *Service) WriteStream(
 		})
 		return writeCount, apierror.GetFirst(decodeError, sizeError)
 	}
-	return itemstream.ServeStream(ctx, stream, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
-		return &pb.WriteBatchResponse{Results: results}
-	})
+	return itemstream.ServeStream(ctx, stream, start, encodeResponse)
 }
 
 func (s *Service) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
@@ -269,7 +267,7 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 }
 
 // submitWrites sends the plan's writes, each of which later adds one result to queue.
-func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
+func (p *writePlan) submitWrites(queue *resultQueue) {
 	metrics := p.service.metrics
 	for ledgerIndex, part := range p.parts {
 		indexes := part.indexes
@@ -278,19 +276,21 @@ func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
 		}
 		ledger := p.service.groups.Ledgers[ledgerIndex]
 		p.submitPart(ledger, part, func(response *pb.LedgerResponse) {
-			storage, results := make([]pb.WriteResult, len(indexes)), make([]*pb.WriteResult, len(indexes))
+			results := make([]queuedResult, len(indexes))
 			for offset, source := range response.Results {
-				result := &storage[offset]
-				result.Index, result.Cursor, result.TimeMs = indexes[offset], response.Cursor, response.TimeMs
-				results[offset] = result
-				if source != groupclient.EmptyResult {
-					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
-					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
-					result.Resent, result.Withdrawal, result.Approval = source.Resent, source.Withdrawal, source.Approval
-					result.Trade = source.Trade
-					if source.Trade != nil && !source.Duplicate {
-						p.service.SettleTrade(source.Trade, response.TimeMs)
-					}
+				result := &results[offset]
+				result.index, result.cursor, result.timeMS = indexes[offset], response.Cursor, response.TimeMs
+				if source == groupclient.EmptyResult {
+					continue
+				}
+				result.message = &pb.WriteResult{
+					Index: result.index, Cursor: result.cursor, TimeMs: result.timeMS, Error: source.Error,
+					Duplicate: source.Duplicate, Resent: source.Resent, Account: source.Account,
+					Obligation: source.Obligation, ObligationState: source.ObligationState,
+					Withdrawal: source.Withdrawal, Approval: source.Approval, Trade: source.Trade,
+				}
+				if source.Trade != nil && !source.Duplicate {
+					p.service.SettleTrade(source.Trade, response.TimeMs)
 				}
 			}
 			metrics.countWrites(results...)
@@ -300,13 +300,17 @@ func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
 }
 
 func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
-	queue := itemstream.NewQueue[*pb.WriteResult]()
+	queue := itemstream.NewQueue[queuedResult]()
 	p.resolveDeferredWrites(ctx, queue)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	p.submitWrites(queue)
-	return itemstream.CollectResults(ctx, queue, writeCount)
+	results, err := itemstream.CollectResults(ctx, queue, writeCount)
+	if err != nil {
+		return nil, err
+	}
+	return buildMessages(results), nil
 }
 
 func classifyID(write *routedCommand) quota.IDClass {
@@ -346,11 +350,11 @@ func (s *Service) HoldObligation(ctx context.Context, request *pb.HoldObligation
 }
 
 // countWrites counts results by their error code.
-func (m *writeMetrics) countWrites(results ...*pb.WriteResult) {
+func (m *writeMetrics) countWrites(results ...queuedResult) {
 	acceptedCount := len(results)
 	for _, result := range results {
-		if result.Error != nil {
-			m.writes.WithLabelValues(apierror.FormatCode(result.Error)).Inc()
+		if err := result.message.GetError(); err != nil {
+			m.writes.WithLabelValues(apierror.FormatCode(err)).Inc()
 			acceptedCount--
 		}
 	}
