@@ -22,7 +22,8 @@ const (
 	ProbeTimeout = time.Second
 	// maxInFlightCommands bounds the unanswered commands of each ledger. The bound
 	// is per ledger, so that a dead one does not use up the others' share.
-	maxInFlightCommands = 100_000
+	// It is over a second of the busiest ledger at 540,000 postings/s, so that a ledger's own admission decides first.
+	maxInFlightCommands = 200_000
 	// afterAllRevocations asks for a ledger's status without its revocations.
 	afterAllRevocations = math.MaxUint64
 )
