@@ -17,7 +17,7 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// warmUp lets the shard log its policy and measure the ledgers.
 	warmUp = 3 * time.Second
-	// maxClockStep is the largest step of the wall clock that a running member follows at once.
+	// maxClockStep is the largest change of SkewMS that moves the time of a running member at once.
 	maxClockStep = 30 * time.Second
 	// admissionOutcomeTimeout bounds the time from a refusal at admission to its logged outcome. The shard
 	// takes 2 s to find a ledger unavailable.

@@ -43,7 +43,11 @@ func (c *groupControl) readClockMS() int64 { return c.cluster.GetNowMS() + c.Ske
 
 func (c *groupControl) setClockMS(timeMS int64) {
 	g := c.member.group
-	g.clockOffset = time.Duration(timeMS-c.cluster.GetNowMS())*time.Millisecond - g.config.ClockSkew
+	offset := time.Duration(timeMS-c.cluster.GetNowMS())*time.Millisecond - g.config.ClockSkew
+	if step := offset - g.clockOffset; step.Abs() <= maxClockStep {
+		g.timeShift += step
+	}
+	g.clockOffset = offset
 }
 
 // applyFaults passes IsDown and SkewMS to the member.
@@ -96,7 +100,9 @@ func (c *groupControl) startMember() {
 	c.runUnpaused(func() {
 		m.startIncarnation()
 		for m.core.GetStatus(m.readClocks()).GetRole() != pb.MemberRole_MEMBER_ROLE_LEADER {
-			m.monotonicOffset += max(m.core.GetDeadline()-m.readClocks().Monotonic, 0)
+			skipped := max(m.core.GetDeadline()-m.readClocks().Monotonic, 0)
+			// The wall clock skips the same interval, and the group's time does not.
+			m.monotonicOffset, m.group.timeShift = m.monotonicOffset+skipped, m.group.timeShift-skipped
 			m.wakeCore()
 			m.world.runFor(0)
 		}

@@ -32,6 +32,8 @@ type group struct {
 	route func(sender *process, request machine.Request, isHighPriority bool, done func(response []byte))
 	// clockOffset is added to the wall clock of every member.
 	clockOffset time.Duration
+	// timeShift is the part of clockOffset that bypasses the members' steady clocks.
+	timeShift time.Duration
 
 	reference     *reference
 	subscriptions []*subscription

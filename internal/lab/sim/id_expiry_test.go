@@ -32,7 +32,6 @@ func TestUsedIDExpiresOnlyAfterIDRetention(t *testing.T) {
 			c.Deposit(1, Hop{"alice", 1})
 			c.executeAccepted(1, buildMandate(true))
 			changeClock(ledger)
-			// The steady clock gains a tenth of this duration, which is within clockTolerance.
 			c.RunFor(300 * time.Millisecond)
 			ledger.member.wallClockError = 0
 			c.RunFor(39 * time.Second)

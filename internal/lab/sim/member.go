@@ -83,7 +83,7 @@ func (m *member) getStorageOptions() storage.Options {
 func (m *member) readClocks() core.Instant {
 	return core.Instant{
 		Monotonic: m.world.now + m.monotonicOffset,
-		Wall:      m.world.getWallTime() + m.group.clockOffset + m.wallClockError,
+		Wall:      m.world.getWallTime() + m.group.clockOffset - m.group.timeShift + m.wallClockError,
 	}
 }
 
@@ -109,7 +109,7 @@ func (m *member) startIncarnation() {
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
 	config.MaxVersion, config.VotingRecord = w.maxVersion, new(m.votingRecord)
-	config.HasArchive = w.archive != nil
+	config.HasArchive, config.GetTimeShift = w.archive != nil, func() time.Duration { return m.group.timeShift }
 	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
 	if m.checkStorage(err) {
 		return

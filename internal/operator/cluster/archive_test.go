@@ -480,9 +480,7 @@ func TestStaleArchiveIsNoticedWhileTheGroupsTimeStandsStill(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
-	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: -25_000})
-	// The replicas learn each other's clocks in this time.
-	time.Sleep(3 * time.Second)
+	started.ShiftLedgerTime(1, -25*time.Second)
 	requireNextBalance(t, api, "archived", 100)
 	requireAttached(t, started.Access)
 	startArchive := started.StopProcess(firstArchiveID, false)

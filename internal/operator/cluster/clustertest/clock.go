@@ -4,28 +4,31 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// clockStepMS is a step of the wall clocks that a group follows at once.
-const clockStepMS = 25_000
+// ShiftLedgerTime adds shift to a ledger's time at once, which a step of its wall clocks does not. It replaces the other
+// faults of the ledger's replicas, and lasts until they get another fault or shift.
+func (c *Cluster) ShiftLedgerTime(ledger uint32, shift time.Duration) {
+	state := &pb.FaultState{TimeShiftMs: shift.Milliseconds(), Sequence: time.Now().UnixNano()}
+	for _, id := range c.Config.Settings.ListNodeIDs() {
+		if id.Role == config.RoleLedger && id.Group == ledger {
+			require.NoError(c.t, c.SetFaultState(c.t.Context(), id, state))
+		}
+	}
+}
 
-// AdvanceLedgerClock moves the wall clocks of a ledger's members forward, in steps, until its time has reached target.
+// AdvanceLedgerClock calls ShiftLedgerTime, and waits until the ledger's time has reached target.
 func (c *Cluster) AdvanceLedgerClock(ledger uint32, target time.Time) {
 	group := c.NewGroupClient(config.RoleLedger, ledger)
 	defer group.Close()
-	readTimeMS := func() int64 { return group.GetStatus(c.t.Context())[0].TimeMs }
-	for timeMS := readTimeMS(); timeMS < target.UnixMilli(); timeMS = readTimeMS() {
-		stepMS := min(target.UnixMilli()-timeMS, clockStepMS)
-		c.InjectFault(fault.Fault{
-			Action: fault.ActionClockSkew, Target: fmt.Sprint("ledger/", ledger), ValueMS: stepMS,
-		})
-		WaitUntil(c.t, func() error {
-			if actualMS := readTimeMS(); actualMS < timeMS+stepMS {
-				return fmt.Errorf("ledger=%d has time_ms=%d, expected at least %d", ledger, actualMS, timeMS+stepMS)
-			}
-			return nil
-		})
-	}
+	c.ShiftLedgerTime(ledger, time.Until(target))
+	WaitUntil(c.t, func() error {
+		if timeMS := group.GetStatus(c.t.Context())[0].TimeMs; timeMS < target.UnixMilli() {
+			return fmt.Errorf("ledger=%d has time_ms=%d, expected at least %d", ledger, timeMS, target.UnixMilli())
+		}
+		return nil
+	})
 }

@@ -105,10 +105,13 @@ func (c *Core) GetMedianTime(now Instant) time.Duration {
 }
 
 // updateClock also restarts a steady clock that is far behind the log, and so is known to be wrong. A machine that has
-// booted without the date then takes it as soon as its wall clock has it.
+// booted without the date then takes it as soon as its wall clock has it. A step towards the median does not move the
+// median, so a repaired clock takes that at once.
 func (c *Core) updateClock() {
 	if c.isBehindLog(c.clock.Update(c.now)) {
 		c.clock = NewSteadyClock(c.now)
+	} else if c.isClockInitialized {
+		c.clock.stepTowards(c.now, c.getMedianWallTime())
 	}
 }
 

@@ -50,11 +50,58 @@ func TestLargeStepOfAMajorityOfClocksIsNotFollowed(t *testing.T) {
 	}
 }
 
+func TestBriefStepOfMostClocksLeavesNoLead(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.wallErrors = [3]time.Duration{maxClockStep - time.Second, maxClockStep - time.Second}
+	g.runFor(3 * time.Second)
+	g.wallErrors = [3]time.Duration{}
+	g.runFor(3 * time.Second)
+	leader, _ := g.getRoles()
+	if lead := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - testEpoch - g.now; lead > time.Second {
+		t.Errorf("the group's time is ahead by %s after the correction", lead)
+	}
+}
+
+func TestLargeStepOfEveryClockIsIgnoredAtFirst(t *testing.T) {
+	for _, step := range []time.Duration{wrongClockError, time.Minute, -time.Minute} {
+		g := startRecordingGroup(t)
+		g.wallErrors = [3]time.Duration{step, step, step}
+		g.now += largeStepDelay - time.Minute
+		g.runFor(3 * time.Second)
+		g.expectTimeError(idleInterval + 10*testStep)
+	}
+}
+
+func TestTimeAdvancesAfterAStepBackOfEveryClock(t *testing.T) {
+	const step, duration = -20 * time.Second, 5 * time.Second
+	g := startRecordingGroup(t)
+	g.wallErrors = [3]time.Duration{step, step, step}
+	g.runFor(duration)
+	g.expectTimeError(duration/clockSlewDivisor + idleInterval + 10*testStep)
+}
+
+// The first member's steady clock would otherwise form a wrong majority with the second's.
+func TestRepairedClockReturnsToTheMedianAtOnce(t *testing.T) {
+	g := startRecordingGroup(t)
+	for index, duration := range []time.Duration{5 * time.Minute, time.Minute} {
+		g.wallErrors = [3]time.Duration{}
+		g.runFor(3 * time.Second)
+		g.wallErrors[index] = maxClockStep - time.Second
+		g.now += duration
+		g.runFor(3 * time.Second)
+		g.expectTimeError(idleInterval + 10*testStep)
+	}
+}
+
 func TestLastingStepOfEveryClockIsFollowedInTheEnd(t *testing.T) {
 	const step = maxClockStep + time.Second
 	g := startGroup(t, Config{})
 	g.wallErrors = [3]time.Duration{step, step, step}
-	g.runFor(clockSlewDivisor*time.Second + 3*time.Second)
+	g.now += largeStepDelay
+	g.runFor(3 * time.Second)
+	g.expectTimeError(time.Second)
+	g.now += clockSlewDivisor * step
+	g.runFor(3 * time.Second)
 	leader, _ := g.getRoles()
 	lag := testEpoch + g.now + step - time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond
 	if lag.Abs() > 2*idleInterval {

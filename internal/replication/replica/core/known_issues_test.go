@@ -52,20 +52,6 @@ func TestKnownIssueSlowFollowerOfALargeGroupStaysReady(t *testing.T) {
 	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
 }
 
-func TestKnownIssueBriefStepOfMostClocksLeavesNoLead(t *testing.T) {
-	g := startRecordingGroup(t)
-	g.wallErrors = [3]time.Duration{maxClockStep - time.Second, maxClockStep - time.Second}
-	g.runFor(3 * time.Second)
-	g.wallErrors = [3]time.Duration{}
-	g.runFor(3 * time.Second)
-	leader, _ := g.getRoles()
-	var err error
-	if lead := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - testEpoch - g.now; lead > time.Second {
-		err = fmt.Errorf("the group's time is ahead by %s after the correction", lead)
-	}
-	knownissue.ExpectFailure(t, "is ahead by", err)
-}
-
 // Three replicas hold the second commit. One is silent, and the other two reboot with earlier disks.
 func TestKnownIssueGroupOfFiveWithTwoOldDisksAwaitsTheLastHolder(t *testing.T) {
 	g := startGroupOfFive(t)
