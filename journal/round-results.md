@@ -27,19 +27,19 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 
 | K | State | In a few words |
 |---|---|---|
-| 1 | not reached | A detached group still confirms; new row and test |
-| 2 | not reached | Row moved out of the impossibilities |
-| 3 | not reached | Row and test as before |
-| 4 | not reached | New row, no test |
-| 5 | not reached | Row and test as before |
+| 1 | stated limit | A detached group still confirms. No default changed: none can supply a machine or a backup's location |
+| 2 | partly fixed | A rebooted majority awaits its archive; the loss needs an archive that lacks the commit too |
+| 3 | partly fixed | 65,535 term IDs; logs before version 6 and entries after the stored commit index remain |
+| 4 | fixed | A shard's followers witness what their leader has heard |
+| 5 | partly fixed | A rebooted gateway no longer vouches alone; a partition from every witness remains |
 | 6 | fixed | Consecutive lost legs are completed |
 | 7 | fixed | With `complete-legs --submission` |
 | 8 | stated limit | Impossible; has a test |
 | 9 | partly fixed | No resume with split cycles, payouts can be recorded; what only the lost groups knew stays lost |
 | 10 | not reached | New row and test |
-| 11 | not reached | New row and test |
+| 11 | partly fixed | As K2, whose row it shares |
 | 12 | partly fixed | `cluster backup` includes moved days; one copy until then |
-| 13 | not reached | Row and test as before |
+| 13 | partly fixed | A boot waits two minutes for NTP before it adopts a gap of an hour; a wrong source is still adopted |
 | 14 | partly fixed | Its three cases are refused; damage without a mark is not |
 | 15 | fixed | The ledger resolves leading zeros; other respellings have a row |
 | 16 | fixed | The first close after a loss needs all three groups |
@@ -48,8 +48,8 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 19 | fixed | The reuse waits for its shard; so does a true repetition, which has a row |
 | 20 | stated limit | Impossible; has a test |
 | 21 | not reached | Row moved out of the impossibilities |
-| 22 | not reached | Considered; the proposed fix was judged too costly |
-| 23 | not reached | Now listed, with a test |
+| 22 | not fixed | No new attempt; the only rule left refuses every client without a cluster ID |
+| 23 | partly fixed | No jump or standstill, and a large step is ignored for an hour; a lasting one is followed by a tenth |
 | 24 | fixed | A paying cut-off waits for open legs |
 | 25 | partly fixed | Half-paid trades are found; provider limits, untimed outcomes, checkpoints and losses are listed |
 | 26 | fixed | The proposed command has `--due WHEN` |
@@ -70,7 +70,7 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 41 | partly fixed | An orderly shutdown is exempt; a crash is not |
 | 42 | stated limit | Impossible; has a test |
 | 43 | attempted | Admission by capacity fixes a likely cause; not reproduced; row without a test |
-| 44 | not reached | Row moved out of the impossibilities |
+| 44 | stated limit | Attempted; impossible while a partition may confirm without the archive |
 | 45 | partly fixed | As K41 |
 | 46 | partly fixed | No client sees such a cycle; it still has no outcome |
 | 47 | partly fixed | Never `IN_DOUBT`; a recent settlement can be `UNAVAILABLE` |
@@ -90,9 +90,9 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 61 | partly fixed | Bursts are paced to 2,000; a slower agent has a row and a test |
 | 62 | not reached | Now listed, with a test |
 | 63 | attempted | Not reproduced (no netem); row without a test |
-| 64 | not reached | Row and test as before |
-| 65 | not reached | Row and test as before |
-| 66 | not reached | Row and test as before |
+| 64 | fixed | The voting record keeps the bound of the last served run apart |
+| 65 | fixed | The marker keeps the time that the acceptance has given up |
+| 66 | fixed | The operator's directory keeps the accepted term; not from an older copy of it |
 | 67 | not reached | Three rows, two with tests. The variable bound and `id_retention` as a minimum are only stated in the manual |
 | 68 | fixed | The watches renew their token, and the list has the missing rows |
 | 69 | not reached | One row that points to docs/performance.md |

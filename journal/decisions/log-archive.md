@@ -145,6 +145,8 @@ A gateway or finder answers as a witness while it waits for its settings. Before
 
 ## Still open
 
-The gateways prove nothing if their disks are rolled back too, because an old file looks like a current one. They also miss a ledger's
-commit that a shard alone has seen and reported as SETTLED. That needs a ledger that reaches the shard's leader but no gateway, archive or other ledger,
-and then the loss of that leader's disk and of the ledger's.
+The gateways proved nothing if their disks were rolled back too, which is [partly fixed](../bugs/replication/rebooted-gateway-vouches.md). They also missed a ledger's
+commit that [a shard's leader alone had seen](../bugs/replication/commit-seen-by-shard-leader.md). The wait for a late archive [no longer has a timeout](../bugs/replication/reboot-without-archive.md).
+
+A detached group still confirms, so the loss of its disks loses those writes. The defaults that make this likelier were reviewed and kept. With three hosts the archive has no other machine, taking a spare for it would end the repair of machines,
+and refusing the layout would break the documented commands. No default can name a backup's location.

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -84,7 +87,18 @@ func (a *Access) acceptGroupLoss(ctx context.Context, group config.NodeID, absen
 	}
 	client := a.NewGroupClient(group.Role, group.Group)
 	defer client.Close()
-	return client.AcceptDataLoss(ctx, memberIDs...)
+	// The last acceptance may have taken its term from clocks that were ahead. Its file only prevents a false report of
+	// a later loss, so a failure to read or write it must not keep the group from continuing.
+	termPath := a.layout.getAcceptedTermPath(a.Config.ID, group)
+	content, _ := os.ReadFile(termPath)
+	if term, err := strconv.ParseUint(string(content), 10, 53); err == nil {
+		ctx = replica.WithAcceptedTerm(ctx, term)
+	}
+	if evidence, err = client.AcceptDataLoss(ctx, memberIDs...); err == nil {
+		latest := slices.MaxFunc(client.GetStatus(ctx), func(left, right *pb.MemberStatus) int { return cmp.Compare(left.Term, right.Term) })
+		_ = atomicfile.Write(termPath, strconv.AppendUint(nil, latest.Term, 10))
+	}
+	return evidence, err
 }
 
 // sharesMachineWithArchive reports whether one of ids is on the separate machine of the log archive of group.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 	deployment.DataDirectory = f.dataDirectory
 	settings := []string{"finder_count=0", "ledger_count=1", "gateway_count=3"}
 	if hasArchive {
-		// The archive's copy is proven only if every gateway survives.
+		// The archive's copy is proven only if every gateway survives, without a reboot.
 		deployment.ArchiveHosts, settings = []string{f.network + "5"}, append(settings, "gateway_count=2")
 	} else {
 		settings = append(settings, "archive_count=0")
@@ -90,7 +91,11 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 		}
 	}
 	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(oldDisks)))
-	removeMemoryFiles(f.access.Config)
+	rebooted := *f.access.Config
+	rebooted.Nodes = slices.DeleteFunc(slices.Clone(rebooted.Nodes), func(node config.Node) bool {
+		return hasArchive && node.ID.Role == config.RoleGateway
+	})
+	removeMemoryFiles(&rebooted)
 	return f
 }
 

@@ -28,9 +28,15 @@ import (
 	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var firstArchiveID = config.NodeID{Role: config.RoleArchive, Member: 1}
+
+var firstShardIDs = []config.NodeID{
+	{Role: config.RoleCoordinator, Group: 1, Member: 1}, {Role: config.RoleCoordinator, Group: 1, Member: 2},
+	{Role: config.RoleCoordinator, Group: 1, Member: 3},
+}
 
 func requireAttached(t *testing.T, access *cluster.Access) {
 	t.Helper()
@@ -138,6 +144,23 @@ func TestKnownIssueWholeCopyNeedsNoDecisionAfterTheLossOfAGateway(t *testing.T) 
 	knownissue.ExpectFailure(t, "not every witness confirms its copy", failure)
 }
 
+// The survivors have the same state as in the test above.
+func TestLossOfAGatewayHidesNoWriteOfItsPartition(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startShard := killNodes(started, firstShardIDs)
+	_, resumeArchive := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
+	requireNextBalance(t, api, "lost", 200)
+	release := destroyNodes(t, started, append([]config.NodeID{{Role: config.RoleGateway, Member: 1}}, firstLedgerIDs...))
+	startShard()
+	resumeArchive()
+	release()
+	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+}
+
 // acceptUnprovenCopies is the operator's one command after a loss that has included a gateway.
 func acceptUnprovenCopies(t *testing.T, access *cluster.Access) {
 	t.Helper()
@@ -215,15 +238,20 @@ func TestUnprovenCopyNeedsAnAcceptedLoss(t *testing.T) {
 }
 
 // rollBackAllButArchive reboots the other nodes with disks that lack the second of two deposits. The archive has both,
-// and stays paused until resumeArchive.
-func rollBackAllButArchive(t *testing.T) (started *clustertest.Cluster, resumeArchive func()) {
+// and stays paused until resumeArchive. With restoresMemory, their voting records are as old as their disks.
+func rollBackAllButArchive(t *testing.T, restoresMemory bool) (started *clustertest.Cluster, resumeArchive func()) {
 	t.Helper()
 	started = clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	ids, copies := listNodesExceptArchive(started), t.TempDir()
 	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
-	release := killNodes(started, ids)
+	release, records := killNodes(started, ids), map[string][]byte{}
 	for _, id := range ids {
 		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(filepath.Dir(started.GetDataDirectory(id)))))
+		if restoresMemory && id.Role.IsReplicated() {
+			record, err := os.ReadFile(started.GetRecordPath(id))
+			require.NoError(t, err)
+			records[started.GetRecordPath(id)] = record
+		}
 	}
 	release()
 	started.RequireReady()
@@ -234,6 +262,9 @@ func rollBackAllButArchive(t *testing.T) (started *clustertest.Cluster, resumeAr
 	for _, id := range ids {
 		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), filepath.Dir(started.GetDataDirectory(id))))
 	}
+	for path, record := range records {
+		require.NoError(t, os.WriteFile(path, record, 0o600))
+	}
 	_, resumeArchive = started.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "archive"})
 	release()
 	return started, resumeArchive
@@ -241,8 +272,10 @@ func rollBackAllButArchive(t *testing.T) (started *clustertest.Cluster, resumeAr
 
 func TestRebootedGroupWaitsForALateArchive(t *testing.T) {
 	t.Parallel()
-	started, resumeArchive := rollBackAllButArchive(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	started, resumeArchive := rollBackAllButArchive(t, false)
+	waitForDataLoss(t, started.Access, "until its log archive answers")
+	killNodes(started, firstLedgerIDs)()
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
 	if started.WaitUntilReady(ctx, firstLedgerIDs...) == nil {
 		t.Error("the ledger serves its old log, expected it to wait for the archive")
@@ -252,12 +285,43 @@ func TestRebootedGroupWaitsForALateArchive(t *testing.T) {
 	requireNextBalance(t, started.NewOperatorClient(), "third", 300)
 }
 
+func TestRebootedGroupsResumeAfterTheReplacementOfALostArchive(t *testing.T) {
+	t.Parallel()
+	longtest.AcquireClusterSlot(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.WaitTimeout)
+	defer cancel()
+	directory, network := t.TempDir(), reserveLoopbackNetwork(t)
+	deployment := createDeployment(network + "1")
+	deployment.DataDirectory, deployment.ArchiveHosts = t.TempDir(), []string{network + "2"}
+	_, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1", "replica_count=1", "gateway_count=1"})
+	require.NoError(t, err)
+	killReplicas, killArchive := startHost(t, directory, network+"1"), startHost(t, directory, network+"2")
+	access, api := connectWhenReady(ctx, t, directory)
+	requireNextBalance(t, api, "first", 100)
+	killArchive()
+	killReplicas()
+	removeMemoryFiles(access.Config)
+	require.NoError(t, os.RemoveAll(filepath.Join(deployment.DataDirectory, firstArchiveID.String())))
+	startHost(t, directory, network+"1")
+	clustertest.WaitUntil(t, func() error {
+		reason := access.GetNodeStatuses(ctx, firstLedgerIDs[:1])[firstLedgerIDs[0]].GetNotReadyReason()
+		if !strings.Contains(reason, "until its log archive answers") {
+			return fmt.Errorf("%s has not_ready_reason=%q, expected it to await the archive", firstLedgerIDs[0], reason)
+		}
+		return nil
+	})
+	require.NoError(t, access.ReplaceNodes(ctx, []config.NodeID{firstArchiveID}, ""))
+	startHost(t, directory, network+"2")
+	require.NoError(t, access.WaitUntilReady(ctx))
+	requireNextBalance(t, api, "second", 200)
+}
+
 func TestArchiveReplacesALogThatHasContinuedWithoutAClientsWrite(t *testing.T) {
 	t.Parallel()
 	for writeCount, expectedBalance := range map[int]int64{0: 300, 2: 400} {
 		t.Run(fmt.Sprint("write_count=", writeCount), func(t *testing.T) {
 			t.Parallel()
-			started, resumeArchive := rollBackAllButArchive(t)
+			started, resumeArchive := rollBackAllButArchive(t, true)
 			ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 			defer cancel()
 			require.NoError(t, started.WaitUntilReady(ctx, listNodesExceptArchive(started)...))
@@ -515,8 +579,10 @@ func TestPartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
 }
 
-func TestKnownIssuePartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
-	t.Parallel()
+// rollBackGatewayAfterAPartition lets the ledger confirm a second deposit without its running archive and without
+// stoppedIDs. It then destroys the other nodes, except that the gateway reboots with an earlier disk.
+func rollBackGatewayAfterAPartition(t *testing.T, stoppedIDs []config.NodeID) *clustertest.Cluster {
+	t.Helper()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	gatewayIDs := []config.NodeID{{Role: config.RoleGateway, Member: 1}}
 	gatewayDirectory, oldDisk := filepath.Dir(started.GetDataDirectory(gatewayIDs[0])), t.TempDir()
@@ -528,12 +594,27 @@ func TestKnownIssuePartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *tes
 	release()
 	started.RequireReady()
 	requireAttached(t, started.Access)
+	startStopped := killNodes(started, stoppedIDs)
 	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
 	requireNextBalance(t, started.NewOperatorClient(), "lost", 200)
-	release = destroyNodes(t, started, listNodesExceptArchive(started))
+	release = destroyNodes(t, started, slices.DeleteFunc(listNodesExceptArchive(started), func(id config.NodeID) bool {
+		return slices.Contains(stoppedIDs, id)
+	}))
 	require.NoError(t, os.CopyFS(gatewayDirectory, os.DirFS(oldDisk)))
 	endPartition()
+	startStopped()
 	release()
+	return started
+}
+
+func TestPartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
+	t.Parallel()
+	waitForDataLoss(t, rollBackGatewayAfterAPartition(t, nil).Access, "not every witness confirms its copy")
+}
+
+func TestKnownIssuePartitionFromEveryWitnessIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
+	t.Parallel()
+	started := rollBackGatewayAfterAPartition(t, firstShardIDs)
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	var failure error
@@ -541,6 +622,40 @@ func TestKnownIssuePartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *tes
 		failure = errors.New("the ledger serves without a confirmed deposit")
 	}
 	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
+}
+
+// The finder renews its lease, so the shard logs requests while its leader hears the ledger's notices.
+func TestShardsFollowersWitnessACommitThatOnlyTheirLeaderHasSeen(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=1")
+	requireNextBalance(t, started.NewOperatorClient(), "archived", 100)
+	requireAttached(t, started.Access)
+	startGateway := killNodes(started, []config.NodeID{{Role: config.RoleGateway, Member: 1}})
+	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
+	time.Sleep(5 * core.ArchiveLeaseDuration)
+	lostIDs := append([]config.NodeID{{Role: config.RoleFinder, Member: 1}}, firstLedgerIDs...)
+	for id, status := range started.GetNodeStatuses(t.Context(), firstShardIDs) {
+		if status.GetLeader() {
+			lostIDs = append(lostIDs, id)
+		}
+	}
+	release := destroyNodes(t, started, lostIDs)
+	endPartition()
+	startGateway()
+	release()
+	clustertest.WaitUntil(t, func() error { return checkLossBeyondArchive(t.Context(), started.Access) })
+}
+
+func TestRestartedGatewayConfirmsTheCopy(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	release := destroyNodes(t, started, slices.Concat(firstLedgerIDs, firstShardIDs))
+	started.StopProcess(config.NodeID{Role: config.RoleGateway, Member: 1}, true)()
+	release()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
 }
 
 func TestGatewayThatReturnsLateConfirmsTheCopy(t *testing.T) {

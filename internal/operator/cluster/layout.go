@@ -29,6 +29,7 @@ const (
 //	cluster.toml
 //	credentials/             the authority, the token keys and the admin's certificate
 //	cluster.state            on separate machines
+//	accepted-terms/          for each group that has accepted a loss, its term afterwards
 //	nodes/NAME/              in a local cluster: node.toml, credentials/, data/ and node.log
 type layout struct {
 	clusterFile string
@@ -67,6 +68,10 @@ func (l layout) getOperatorCredentials() string {
 
 func (l layout) getNodePath(id config.NodeID, name string) string {
 	return filepath.Join(l.getDirectory(), "nodes", id.String(), name)
+}
+
+func (l layout) getAcceptedTermPath(clusterID string, group config.NodeID) string {
+	return filepath.Join(l.getDirectory(), "accepted-terms", clusterID+"-"+group.GetGroupName())
 }
 
 // hasHosts reports whether the cluster runs on separate machines.

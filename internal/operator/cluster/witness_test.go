@@ -188,3 +188,40 @@ func TestRestartedLedgerTakesTheTimeOfTheRunningGroups(t *testing.T) {
 		t.Errorf("ledger 1 is %s ahead, expected it to have the other groups' time", lead)
 	}
 }
+
+func TestAcceptancesSupersedeTheEvidenceOfClocksThatWereAhead(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0", "archive_count=0")
+	ids := started.Config.Settings.ListNodeIDs()
+	otherIDs := slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool { return slices.Contains(firstLedgerIDs, id) })
+	group := started.NewGroupClient(config.RoleLedger, 1)
+	defer group.Close()
+	acceptLoss := func() (term uint64) {
+		waitForDataLoss(t, started.Access, "cluster accept-loss ledger-1")
+		decisions, _ := started.AcceptLoss(t.Context(), []string{"ledger-1"}, nil)
+		if len(decisions) != 1 {
+			t.Fatalf("decisions=%v, expected one", decisions)
+		}
+		return group.GetStatus(t.Context())[0].Term
+	}
+	_, repairClocks := started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: time.Hour.Milliseconds()})
+	startOthers := killNodes(started, otherIDs)
+	destroyNodes(t, started, firstLedgerIDs)()
+	firstTerm := acceptLoss()
+	repairClocks()
+	destroyNodes(t, started, firstLedgerIDs)()
+	if secondTerm := acceptLoss(); secondTerm <= firstTerm {
+		t.Errorf("the second acceptance has term=%d, expected more than the first's term=%d", secondTerm, firstTerm)
+	}
+
+	// The gateway then keeps a time that is an hour ahead of the group's.
+	startOthers()
+	started.RequireReady()
+	started.ShiftLedgerTime(1, time.Hour)
+	depositOnFirstLedger(t, started.NewOperatorClient(), "lost")
+	started.ShiftLedgerTime(1, 0)
+	destroyNodes(t, started, firstLedgerIDs)()
+	acceptLoss()
+	killNodes(started, firstLedgerIDs)()
+	started.RequireReady()
+}

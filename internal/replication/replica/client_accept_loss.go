@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -36,6 +37,14 @@ const absentArchiveHeader = "cervane-absent-archive"
 // machine too. The replicas then await the archive only if they know of a commit that they lack.
 func WithAbsentArchive(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, absentArchiveHeader, "true")
+}
+
+// acceptedTermHeader is present in an acceptance that follows WithAcceptedTerm.
+const acceptedTermHeader = "cervane-accepted-term"
+
+// WithAcceptedTerm returns a context for Client.AcceptDataLoss whose loss epoch follows that of term.
+func WithAcceptedTerm(ctx context.Context, term uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, acceptedTermHeader, strconv.FormatUint(term, 10))
 }
 
 // AcceptDataLoss lets a group that is fenced because it has lost data, or because it awaits one of absentIDs, continue

@@ -71,6 +71,9 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 		if err != nil {
 			return err
 		}
+		if records := batch.GetRecords(); len(records) > 0 && s.onCommitted != nil {
+			s.onCommitted(core.CommitBound{TimeMS: records[len(records)-1].GetTimeMs(), Term: batch.GetAppliedTerm()})
+		}
 		if !s.deliverRecords(batch.GetRecords()) {
 			return nil
 		}
@@ -79,9 +82,6 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 }
 
 func (s *subscriber) deliverRecords(records []*pb.GroupRecord) (isHandled bool) {
-	if count := len(records); count > 0 && s.onCommitted != nil {
-		s.onCommitted(core.CommitBound{TimeMS: records[count-1].GetTimeMs()})
-	}
 	for _, record := range records {
 		data := record.GetData()
 		if remainingBytes := int(record.GetRemainingBytes()); remainingBytes > 0 {

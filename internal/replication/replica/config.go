@@ -157,6 +157,10 @@ type Config struct {
 	DialArchive func() *grpc.ClientConn
 	// GetPreference, which may be nil, says where the member runs. It must not block.
 	GetPreference func() succession.Preference
+	// ListWitnessedCommits, which may be nil, returns the other groups' commits that the process knows. A leader logs them
+	// with its commands, and each replica passes them to OnWitnessedCommits, which must not retain their strings.
+	ListWitnessedCommits func() []*pb.GroupCommit
+	OnWitnessedCommits   func(commits []*pb.GroupCommit)
 	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has
 	// committed.
 	OnSenderTime func(group string, timeMS int64)

@@ -24,8 +24,9 @@ const rebuildWitnessTimeout = 10 * time.Second
 var ErrCopyProven = errors.New("the witnesses have confirmed the log archive's copy")
 
 // proveCopy reports whether a survey will find any confirmed commit after the copy of header. That needs every witness,
-// or only the gateways if the archive has seen no detachment. The archive's view alone proves nothing, because it
-// cannot tell a partition from the loss of the group's machines. See journal/decisions/log-archive.md.
+// or only the gateways if none has rebooted and the archive has seen no detachment. The archive's view alone proves
+// nothing, because it cannot tell a partition from the loss of the group's machines.
+// See journal/decisions/log-archive.md.
 func (n *Node) proveCopy(ctx context.Context, header *pb.ArchiveCopyPart_Header) bool {
 	if n.config.ListWitnesses == nil || header.IsImported {
 		return false
@@ -34,17 +35,18 @@ func (n *Node) proveCopy(ctx context.Context, header *pb.ArchiveCopyPart_Header)
 	haveGatewaysConfirmed := false
 	if header.WasAttached {
 		gateways.Go(func() {
-			haveGatewaysConfirmed = waitForWitnesses(ctx, n.config.ListGatewayWitnesses(), header.LastAppendTimeMs)
+			haveGatewaysConfirmed = waitForWitnesses(ctx, n.config.ListGatewayWitnesses(), header.LastAppendTimeMs,
+				(*pb.WitnessReport).GetInMemorySinceMs)
 		})
 	}
-	haveAllConfirmed := waitForWitnesses(ctx, n.config.ListWitnesses(), header.LastAppendTimeMs)
+	haveAllConfirmed := waitForWitnesses(ctx, n.config.ListWitnesses(), header.LastAppendTimeMs, (*pb.WitnessReport).GetRecordingSinceMs)
 	gateways.Wait()
 	return haveAllConfirmed || haveGatewaysConfirmed
 }
 
 // waitForWitnesses returns once each of silent has answered, so that the survey after the rebuild hears it too. It
-// reports whether all have kept their files since before copyTimeMS.
-func waitForWitnesses(ctx context.Context, silent []Witness, copyTimeMS int64) (isWitnessed bool) {
+// reports whether all have kept their files since before copyTimeMS, according to getSinceMS.
+func waitForWitnesses(ctx context.Context, silent []Witness, copyTimeMS int64, getSinceMS func(*pb.WitnessReport) int64) (isWitnessed bool) {
 	ctx, cancel := context.WithTimeout(ctx, rebuildWitnessTimeout)
 	defer cancel()
 	var hasGap atomic.Bool
@@ -56,7 +58,7 @@ func waitForWitnesses(ctx context.Context, silent []Witness, copyTimeMS int64) (
 				if err != nil {
 					return
 				}
-				if silent[index] = nil; report.RecordingSinceMs == 0 || report.RecordingSinceMs > copyTimeMS {
+				if silent[index] = nil; getSinceMS(report) == 0 || getSinceMS(report) > copyTimeMS {
 					hasGap.Store(true)
 				}
 			})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,7 +22,7 @@ func (n *Node) queryWitnesses() {
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.
 		report.CommittedTimeMs, report.CommittedTerm, report.CommittedIndex = 0, 0, 0
-		report.SavedCommit, report.Terms, silent = nil, nil, nil
+		report.SavedCommit, report.Terms, report.IsArchiveSilent, silent = nil, nil, false, nil
 	}
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
@@ -40,10 +41,10 @@ func (n *Node) queryWitnesses() {
 
 // discardSupersededBounds follows the quarantine of a disk with another history than the group serves. No log reaches
 // the commits of that disk, so their bounds would fence the member and each peer that restarts. The marker of a
-// core.ErrLostCommit stays, and so does the voting record of earlier runs. Every worker has ended.
+// core.ErrLostCommit stays, and so does the voting record of the last run that has served. Every worker has ended.
 func (n *Node) discardSupersededBounds() {
 	if marker := n.readMarker(); marker.CommittedTimeMs != core.LostCommitBound.TimeMS {
-		n.replaceMarker(&pb.WitnessReport{UncheckedGaps: marker.UncheckedGaps})
+		n.replaceMarker(&pb.WitnessReport{UncheckedGaps: marker.UncheckedGaps, AcceptedTimeMs: marker.AcceptedTimeMs})
 	}
 	if n.records == nil {
 		return
@@ -61,7 +62,9 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 	return &pb.GroupEmpty{}, s.serveCall(ctx, allowAdmin, func(context.Context, Caller) error {
 		headers, _ := metadata.FromIncomingContext(ctx)
 		var incarnations []uint64
-		if err := decodeHeader(headers, incarnationsHeader, &incarnations); err != nil {
+		var acceptedTerm uint64
+		err := cmp.Or(decodeHeader(headers, incarnationsHeader, &incarnations), decodeHeader(headers, acceptedTermHeader, &acceptedTerm))
+		if err != nil {
 			return err
 		}
 		n.markerMutex.Lock()
@@ -75,9 +78,11 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 			if obstacleErr != nil {
 				return
 			}
+			n.core.ObserveAcceptedTerm(acceptedTerm)
 			var isAccepted bool
 			if isAccepted, refusalErr = n.core.AcceptComparedLoss(now, incarnations); isAccepted {
 				marker = n.core.GetAcceptanceBound().BuildReport()
+				marker.AcceptedTimeMs = n.core.GetAcceptedTimeMS()
 			}
 		})
 		if obstacleErr != nil {

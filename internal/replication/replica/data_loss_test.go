@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func (g *testGroup) restartAllMembers() {
@@ -81,18 +79,17 @@ func TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker(t *testing.
 	startGroupWithQuarantinedDisk(t, false).addKeysOnEveryMember("later")
 }
 
-func TestKnownIssueReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp(t *testing.T) {
-	holder := startGroupWithQuarantinedDisk(t, true).members[2]
+func TestReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp(t *testing.T) {
+	g := startGroupWithQuarantinedDisk(t, true)
 	var status *pb.MemberStatus
 	waitUntil(t, "the end of the survey", func() bool {
-		status = holder.node.GetStatus()
+		status = g.members[2].node.GetStatus()
 		return !status.Fenced || status.DataLoss != ""
 	})
-	var err error
 	if status.Fenced {
-		err = fmt.Errorf("member 3 has data_loss=%q, expected it to catch up", status.DataLoss)
+		t.Fatalf("member 3 has data_loss=%q, expected it to catch up", status.DataLoss)
 	}
-	knownissue.ExpectFailure(t, "no log reaches", err)
+	g.addKeysOnEveryMember("later")
 }
 
 // startGroupWithQuarantinedDisk returns once member 3 has started again after the quarantine of a returned disk.

@@ -177,6 +177,7 @@ func (n *Node) openStorage() (err error) {
 		OnApplied:    config.Hooks.OnApplied,
 		OnLeadership: config.Hooks.OnLeadership,
 		OnSettings:   config.Hooks.OnSettings,
+		OnWitnessed:  config.OnWitnessedCommits,
 		GetTime:      func() time.Duration { return time.Since(n.startedAt) },
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
@@ -190,7 +191,10 @@ func (n *Node) openStorage() (err error) {
 		isUnservedSuccessor := n.markUnservedSuccessor()
 		marker := n.readMarker()
 		coreConfig.Committed, coreConfig.SavedCommit = core.GetCommitBound(marker), marker.SavedCommit
-		coreConfig.IsUnservedSuccessor = isUnservedSuccessor
+		coreConfig.IsUnservedSuccessor, coreConfig.AcceptedTimeMS = isUnservedSuccessor, marker.AcceptedTimeMs
+		if uptime := n.machineStart.monotonic; uptime != 0 {
+			coreConfig.BootedAt, coreConfig.IsClockUnsynchronized = -uptime, isClockUnsynchronized
+		}
 		now := n.readClocks()
 		if n.records != nil {
 			coreConfig.SteadyTime = n.records.clock.resumeAt(n.machineStart, now)
@@ -227,6 +231,8 @@ func (c *Config) buildCoreConfig() core.Config {
 		GetPreference:   c.GetPreference,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
+
+		ListWitnessedCommits: c.ListWitnessedCommits,
 	}
 }
 

@@ -25,7 +25,8 @@ const (
 	copyPollInterval = time.Second
 	// copyHeaderTimeout bounds the wait for the first answer of the archive.
 	copyHeaderTimeout = 5 * time.Second
-	// archiveStartTimeout bounds the wait of a rebooted group for its archive, from the start of the replica.
+	// archiveStartTimeout bounds the first wait of a rebooted group for its archive, from the start of the replica. The
+	// survey then reports any loss that it finds without the archive.
 	archiveStartTimeout = 10 * time.Second
 )
 
@@ -168,12 +169,18 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 // later commits, and a leader that is elected without its answer serves the old log.
 func (n *Node) waitForArchiveAfterReboot() {
 	n.coreMutex.Lock()
-	link, mayBeRolledBack := n.archive, n.core.MayBeRolledBack()
+	link, mayBeRolledBack, isRepeated := n.archive, n.core.MayBeRolledBack(), n.core.AwaitsArchive()
 	n.coreMutex.Unlock()
-	if link == nil || !mayBeRolledBack {
+	deadline := n.startedAt.Add(archiveStartTimeout)
+	if isRepeated {
+		// The archive may answer a ping but no query.
+		wait.SleepUnlessDone(n.ctx, lossPollInterval)
+		deadline = time.Now().Add(copyHeaderTimeout)
+	}
+	if link == nil || !mayBeRolledBack && !isRepeated {
 		return
 	}
-	ctx, cancel := context.WithDeadline(link.ctx, n.startedAt.Add(archiveStartTimeout))
+	ctx, cancel := context.WithDeadline(link.ctx, deadline)
 	defer cancel()
 	if stream, err := link.routes[directRouteIndex].Ping(ctx, &pb.ArchiveEmpty{}, grpc.WaitForReady(true)); err == nil {
 		// The query follows after any result.

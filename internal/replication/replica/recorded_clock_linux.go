@@ -13,3 +13,9 @@ func readMachineClocks() machineClocks {
 	}
 	return machineClocks{monotonic: time.Duration(monotonic.Nano()), suspended: time.Duration(sinceBoot.Nano() - monotonic.Nano())}
 }
+
+// isClockUnsynchronized implements core.Config.IsClockUnsynchronized. It is false if the kernel refuses the query.
+func isClockUnsynchronized() bool {
+	state, err := unix.Adjtimex(&unix.Timex{})
+	return err == nil && state == unix.TIME_ERROR
+}

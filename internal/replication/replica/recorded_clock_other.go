@@ -3,3 +3,5 @@
 package replica
 
 func readMachineClocks() machineClocks { return machineClocks{} }
+
+func isClockUnsynchronized() bool { return false }

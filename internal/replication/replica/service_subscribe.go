@@ -62,7 +62,7 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 				records = append(records, &pb.GroupRecord{Cursor: index, TimeMs: timeMS})
 			}
 			if len(records) > 0 {
-				if err := sendRecords(stream, records); err != nil {
+				if err := sendRecords(stream, records, n.getTermOfRecords(caller)); err != nil {
 					return err
 				}
 				cursor, lastSentAt = records[len(records)-1].GetCursor(), time.Now()
@@ -78,11 +78,24 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 	})
 }
 
+// getTermOfRecords returns the pb.GroupRecordBatch.AppliedTerm of the records that have been read. A follower's history
+// can be ahead of its applied term while it installs a snapshot.
+func (n *Node) getTermOfRecords(caller Caller) uint64 {
+	if caller.Role != machine.RoleCoordinator {
+		return 0
+	}
+	term := n.appliedTerm.Load()
+	if leadership, _ := n.getLeadership(); !leadership.GetIsLeader() || leadership.GetTerm() != term {
+		return 0
+	}
+	return term
+}
+
 // sendRecords sends the result of readRecords, in which only the last record can exceed targetMessageBytes.
-func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupRecord) error {
+func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupRecord, term uint64) error {
 	last := records[len(records)-1]
 	if len(last.Data) <= maxWholeRecordBytes {
-		return stream.Send(&pb.GroupRecordBatch{Records: records})
+		return stream.Send(&pb.GroupRecordBatch{Records: records, AppliedTerm: term})
 	}
 	unsent, remainingBytes := records[:len(records)-1:len(records)-1], len(last.Data)
 	for part := range slices.Chunk(last.Data, targetMessageBytes) {
@@ -90,7 +103,7 @@ func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupReco
 		unsent = append(unsent, &pb.GroupRecord{
 			Cursor: last.Cursor, TimeMs: last.TimeMs, Data: part, RemainingBytes: uint64(remainingBytes),
 		})
-		if err := stream.Send(&pb.GroupRecordBatch{Records: unsent}); err != nil {
+		if err := stream.Send(&pb.GroupRecordBatch{Records: unsent, AppliedTerm: term}); err != nil {
 			return err
 		}
 		unsent = nil

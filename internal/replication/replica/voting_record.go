@@ -40,6 +40,10 @@ type recordPayload struct {
 	// CommittedIndex counts only if CommittedTerm is the header's, because release 0.5.0 keeps a payload that it does not update.
 	CommittedTerm, CommittedIndex uint64
 	Seal                          core.Seal
+	// IsFenced is true if the header's commit may stem from a disk that no peer has compared. ServedCommit is then that of
+	// the last unfenced run.
+	IsFenced     bool
+	ServedCommit core.CommitBound
 }
 
 // recordFile holds a recordHeader, the absolute path of the member's data directory, optionally a zero byte and
@@ -48,8 +52,9 @@ type recordFile struct {
 	file      *os.File
 	directory string
 	stored    core.VotingRecord
-	// initialCommit is stored.Committed at the start of a member.
+	// initialCommit is stored.Committed at the end of the last earlier run that has lifted its fence.
 	initialCommit core.CommitBound
+	isFenced      bool
 	// served and clock are the decoded payload of a replica.
 	served  core.TermStart
 	clock   recordedClock
@@ -121,6 +126,9 @@ func (f *recordFile) decodePayload() {
 	}
 	f.stored.Seal = payload.Seal
 	f.initialCommit, f.served, f.clock = f.stored.Committed, payload.Served, payload.Clock
+	if f.isFenced = payload.IsFenced; f.isFenced {
+		f.initialCommit = payload.ServedCommit
+	}
 }
 
 // createRecordFile keeps the record of an existing file of dataDirectory, unless discardsRecord is set. With that
@@ -183,7 +191,7 @@ func (f *recordFile) writeReplicaRecord(record core.VotingRecord) error {
 func (f *recordFile) encodePayload(record core.VotingRecord) {
 	f.payload, _ = binary.Append(f.payload[:0], binary.LittleEndian, &recordPayload{
 		Served: f.served, Clock: f.clock, CommittedTerm: record.Committed.Term, CommittedIndex: record.Committed.Index,
-		Seal: record.Seal,
+		Seal: record.Seal, IsFenced: f.isFenced, ServedCommit: f.initialCommit,
 	})
 }
 
@@ -208,7 +216,9 @@ func (n *Node) storeVotingRecord() error {
 	if isNewClock {
 		n.records.clock = clock
 	}
-	if record.Generations = n.generations; record != n.records.stored || isNewTerm || isNewClock {
+	wasFenced := n.records.isFenced
+	n.records.isFenced = n.core.IsFenced()
+	if record.Generations = n.generations; record != n.records.stored || isNewTerm || isNewClock || wasFenced != n.records.isFenced {
 		if err := n.records.writeReplicaRecord(record); err != nil {
 			return fmt.Errorf("write the voting record: %w", err)
 		}

@@ -30,6 +30,9 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 	case status.AwaitsBootstrap:
 		return fmt.Errorf(`fenced because no replica has a log; run "cervane cluster bootstrap" if the cluster is new. `+
 			`Otherwise restore a backup, or run "cervane cluster accept-loss %s"`, id.GetGroupName())
+	case status.AwaitsArchive:
+		return errors.New(`fenced after the reboot of a majority until its log archive answers, which would reveal old disks; ` +
+			`start the archive, or run "cervane node replace" for it if its disk is lost`)
 	case status.DataLoss != "":
 		return fmt.Errorf(`fenced because the group has lost data (%s); bring its disks back, `+
 			`or run "cervane cluster accept-loss %s"`, status.DataLoss, id.GetGroupName())

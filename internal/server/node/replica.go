@@ -192,6 +192,10 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 			e.witness.ObserveCommit(group, core.CommitBound{TimeMS: timeMS})
 		},
 	}
+	if e.ID.Role == config.RoleCoordinator {
+		// An outcome reveals a ledger's commit that only the shard's leader may have seen.
+		replicaConfig.ListWitnessedCommits, replicaConfig.OnWitnessedCommits = e.witness.ListCommits, e.witness.ObserveLoggedCommits
+	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
 	if e.options.EnableFaults {
 		replicaConfig.FS = e.options.Faults.WrapFileSystem(vfs.Default)
@@ -206,7 +210,7 @@ func (e *Environment) newWitnessServer() *witness.Server {
 		memoryPath = ""
 	}
 	return witness.NewServer(witness.Config{
-		ClusterID: e.Cluster.ID, DataDirectory: e.file.DataDirectory, MemoryPath: memoryPath,
+		ClusterID: e.Cluster.ID, DataDirectory: e.file.DataDirectory, MemoryPath: memoryPath, KeepsMemoryFile: e.ID.Role == config.RoleGateway,
 		GetClockOffset: e.getReplicaFaults().GetClockOffset, Logger: e.Logger,
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,12 +35,15 @@ var fileFormat = disk.Format{Name: "cervane-witness", Version: 1}
 type commitFile struct {
 	directory string
 	logger    *slog.Logger
-	// loaded is the content at the node's start. Later replies may be from a group that has lost those commits.
-	loaded map[string]*pb.SavedCommit
-	// recordingSinceMS is the wall time of the first start whose commits the file still has.
-	recordingSinceMS int64
+	// recordingSinceMS is the wall time of the first start whose commits the file still has, and inMemorySinceMS that of
+	// the first whose commits have stayed in memory.
+	recordingSinceMS, inMemorySinceMS int64
+	keepsMemoryFile                   bool
 
 	mutex sync.Mutex
+	// loaded is the content at the node's start, and what the node's log has added. Later replies may be from a group that
+	// has lost those commits.
+	loaded map[string]*pb.SavedCommit
 	// The values of the maps in latest are never modified, only replaced.
 	latest  *pb.StoredWitnessCommits
 	isDirty bool
@@ -64,8 +68,43 @@ func loadCommitFile(dataDirectory, memoryPath, clusterID string, logger *slog.Lo
 	if f.latest.RecordingSinceMs == 0 {
 		f.latest.RecordingSinceMs, f.isDirty = time.Now().UnixMilli(), true
 	}
-	f.recordingSinceMS = f.latest.RecordingSinceMs
+	if f.latest.InMemorySinceMs = inMemory.InMemorySinceMs; inMemory.ClusterId != clusterID || inMemory.InMemorySinceMs == 0 {
+		f.latest.InMemorySinceMs = time.Now().UnixMilli()
+	}
+	f.recordingSinceMS, f.inMemorySinceMS = f.latest.RecordingSinceMs, f.latest.InMemorySinceMs
 	return f
+}
+
+func (f *commitFile) getLoadedCommit(group string) *pb.SavedCommit {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.loaded[group]
+}
+
+func (f *commitFile) listCommits() []*pb.GroupCommit {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	commits := make([]*pb.GroupCommit, 0, len(f.latest.Commits))
+	for group, commit := range f.latest.Commits {
+		commits = append(commits, &pb.GroupCommit{Group: group, Commit: commit})
+	}
+	return commits
+}
+
+// loadCommits takes another node's result of listCommits. Like those of a file, the commits may precede an accepted loss.
+func (f *commitFile) loadCommits(commits []*pb.GroupCommit) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isChanged := false
+	for _, logged := range commits {
+		if known := f.latest.Commits[logged.Group]; core.SelectLaterCommit(known, logged.Commit) != known {
+			group := strings.Clone(logged.Group)
+			f.latest.Commits[group], f.loaded[group], isChanged = logged.Commit, logged.Commit, true
+		}
+	}
+	if isChanged {
+		f.recordChange()
+	}
 }
 
 func (f *commitFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error) {
@@ -150,7 +189,8 @@ func (f *commitFile) recordChange() {
 	f.hasMemoryFailed = err != nil
 }
 
-// savePeriodically saves at once, and once more when ctx ends, and then removes the file in memory.
+// savePeriodically saves at once, and once more when ctx ends, and then removes the file in memory unless
+// keepsMemoryFile is set.
 func (f *commitFile) savePeriodically(ctx context.Context) error {
 	hasFailed := false
 	for isFirst, isRunning := true, true; isRunning; isFirst = false {
@@ -170,7 +210,7 @@ func (f *commitFile) savePeriodically(ctx context.Context) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !hasFailed && !f.isDirty {
+	if !hasFailed && !f.isDirty && !f.keepsMemoryFile {
 		f.memory.RemoveIfWritten()
 	}
 	return nil

@@ -52,12 +52,13 @@ type reportCollector struct {
 	// The offsets are the witnesses' clocks less the time since startTime.
 	nodeOffsets, groupOffsets []time.Duration
 	silent                    []replica.Witness
+	isArchiveSilent           bool
 }
 
-func (r *reportCollector) addSilentWitness(witness replica.Witness) {
+func (r *reportCollector) addSilentWitness(witness replica.Witness, isOwnArchive bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.silent = append(r.silent, witness)
+	r.silent, r.isArchiveSilent = append(r.silent, witness), r.isArchiveSilent || isOwnArchive
 }
 
 func (r *reportCollector) addReport(report *pb.WitnessReport) {
@@ -77,7 +78,7 @@ func (r *reportCollector) addReport(report *pb.WitnessReport) {
 // precedence, because cycles need the groups' clocks to agree.
 func (r *reportCollector) mergeReports() *pb.WitnessReport {
 	merged, offsets := r.committed.BuildReport(), r.groupOffsets
-	merged.SavedCommit, merged.Terms = r.saved, r.terms
+	merged.SavedCommit, merged.Terms, merged.IsArchiveSilent = r.saved, r.terms, r.isArchiveSilent
 	if len(offsets) == 0 {
 		offsets = r.nodeOffsets
 	}
@@ -126,7 +127,8 @@ func (c *Client) queryWitnessGroup(ctx context.Context, ids []config.NodeID, rep
 		calls.Go(func() {
 			report := c.fetchWitnessReport(ctx, id)
 			if report == nil {
-				reports.addSilentWitness(c.newLateWitness(id))
+				archiveID, hasArchive := c.Network.GetCluster().Settings.GetArchiveID(c.ID)
+				reports.addSilentWitness(c.newLateWitness(id), hasArchive && id == archiveID)
 				return
 			}
 			reports.addReport(report)

@@ -27,6 +27,8 @@ type Config struct {
 	ClusterID, DataDirectory string
 	// MemoryPath, unless empty, is a file on a tmpfs that keeps the commits across a crash of the process.
 	MemoryPath string
+	// KeepsMemoryFile keeps that file after a stop too, as the proof that the machine has not rebooted.
+	KeepsMemoryFile bool
 	// GetClockOffset, which may be nil, is added to the wall clock.
 	GetClockOffset func() time.Duration
 	Logger         *slog.Logger
@@ -62,6 +64,7 @@ type witnessedCommits struct {
 func NewServer(serverConfig Config) *Server {
 	server := &Server{config: serverConfig, startTime: time.Now(), commits: map[string]witnessedCommits{}}
 	server.file = loadCommitFile(serverConfig.DataDirectory, serverConfig.MemoryPath, serverConfig.ClusterID, serverConfig.Logger)
+	server.file.keepsMemoryFile = serverConfig.KeepsMemoryFile
 	server.clock = core.NewSteadyClock(server.readClocks())
 	return server
 }
@@ -73,6 +76,12 @@ func (s *Server) SavePeriodically(ctx context.Context) error { return s.file.sav
 func (s *Server) ObserveTermID(group string, term, termID uint64) {
 	s.file.observeTerm(group, term, termID)
 }
+
+// ListCommits implements replica.Config.ListWitnessedCommits.
+func (s *Server) ListCommits() []*pb.GroupCommit { return s.file.listCommits() }
+
+// ObserveLoggedCommits implements replica.Config.OnWitnessedCommits.
+func (s *Server) ObserveLoggedCommits(commits []*pb.GroupCommit) { s.file.loadCommits(commits) }
 
 // GetAppliedTimeMS returns the last argument of ObserveEntry, or 0.
 func (s *Server) GetAppliedTimeMS() int64 { return s.appliedTimeMS.Load() }
@@ -146,9 +155,9 @@ func (s *Server) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (
 	report := watermark.Merge(commits.latest).BuildReport()
 	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
 	s.mutex.Unlock()
-	report.SavedCommit, report.Terms = s.file.loaded[caller.GetGroupName()], s.file.listTerms(caller.GetGroupName())
+	report.SavedCommit, report.Terms = s.file.getLoadedCommit(caller.GetGroupName()), s.file.listTerms(caller.GetGroupName())
 	report.SteadyTimeNs, report.IsReplaying = int64(s.UpdateClock()), isReplaying
-	report.RecordingSinceMs = s.file.recordingSinceMS
+	report.RecordingSinceMs, report.InMemorySinceMs = s.file.recordingSinceMS, s.file.inMemorySinceMS
 	if member != nil {
 		if median := member.GetMedianTime(); median != 0 {
 			report.SteadyTimeNs, report.IsGroupTime = int64(median), true

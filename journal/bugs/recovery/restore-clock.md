@@ -54,3 +54,5 @@ so neither was kept. A right clock one second after a restore gives the same inp
 ## Later
 
 A client now [sends the cluster's ID with its cursor](../../decisions/continuous-backup.md), so the refusal needs no clock. Both cases remain for a client that sends no ID.
+
+Refusing every later cursor that comes without an ID was considered again. After any restore, such a client could then never resume a stream, even with a cursor of the restored cluster. That trades four faults for one, and was not built.

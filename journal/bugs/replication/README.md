@@ -6,6 +6,8 @@
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
+- [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md)
+- [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)
 - [One of two concurrent acceptances failed with a false error](concurrent-acceptance.md)
 - [A crash just after an acceptance fenced a group of one again](crash-after-acceptance.md)
 - [A crash just after a start lost the check by a late witness](crash-loses-restart-gap.md)
@@ -30,6 +32,8 @@
 - [A leader's pause at two moments outlasted itself](paused-leader.md)
 - [A replaced member confirmed a voting record](predecessor-confirms-record.md)
 - [Quarantine destroyed the last good copy](quarantine.md)
+- [A rebooted group served old disks while its archive was silent](reboot-without-archive.md)
+- [A rolled-back gateway vouched for a stale copy](rebooted-gateway-vouches.md)
 - [A voting record on a disk was rolled back with it](record-on-disk.md)
 - [A reordered answer spread one wrong clock to a second member](reordered-clock-answer.md)
 - [A replaced member formed a second majority](replaced-member-votes.md)
@@ -53,4 +57,5 @@
 - [The upgrade from 0.2.0 made a shard's digests diverge](upgrade-digest.md)
 - [The wait for readiness missed a node that stopped meanwhile](wait-skips-ready-nodes.md)
 - [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md) (known issue)
+- [A whole copy needs `accept-loss` after the loss of a gateway](whole-copy-needs-decision.md)
 - [A wiped group started from genesis](wiped-group-starts-again.md)

@@ -80,3 +80,15 @@ clock, limited to the range between those two values. Dropping the clock at a gr
 
 This also lets two restarted replicas with one wrong wall clock go on without the third. `TestStartWithEveryClockAheadKeepsTheTime` and
 `TestRestartOfEveryProcessAdoptsNoClockStep` check it, and `TestKnownIssueRebootWithEveryClockAheadKeepsTheTime` is what remains.
+
+## A boot waits for its time source
+
+Steps in a running group have [their own entry](clock-step-fires-timeouts.md), which replaces the 30 s above.
+
+After a reboot, one difference from a true outage exists if only the hardware clocks are wrong: the kernel calls its clock unsynchronized until NTP has corrected it. `time-sync.target` does not
+wait for that unless a further service is enabled, which can wait for ever. So a group that would adopt a gap of an hour now waits while the kernel says so, or while its own clock is behind the median,
+until the machine has been up for two minutes. That delays only a start after an outage of an hour, by two minutes at most.
+`TestBootWithClocksAheadAwaitsTheirCorrection` and `TestWaitForATimeSourceIsBounded` simulate the kernel's answer; no machine was rebooted.
+
+A wrong NTP source is still adopted, by the proof above. Awaiting the operator at each gap would make every long power cut need one. Awaiting only above some weeks would do the same to each old data directory,
+and still adopt a wrong day. Neither was built.

@@ -37,6 +37,8 @@ The IDs change the result of five earlier tests, which still run at version 5. `
 | It has a later time, and every member reboots | Election, then a loss report | A loss report without an election |
 | It has a later term, and both peers serve | A loss report | Quarantine, but only by the IDs of both peers |
 
+The limit later rose from 1,024 to the 65,535 terms that the format can count, which is an election each hour for seven years, at 40 bytes each. `TestTermStartOutlastsThousandsOfElections`.
+
 ## Still open
 
 Snapshots before version 6 hold no IDs, and their format is frozen. Later ones hold a bounded number. Without an ID, only times and

@@ -31,8 +31,10 @@ adopt the bound of a later term, and reports that real loss until `accept-loss`.
 
 **Tests.** `TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker`, `TestDigestsThatPrecedeTheSurveyReportASupersededHistory`.
 
-## Still open
+## A restart before the quarantine
 
-A second independent test restarted the member once before its quarantine. Its voting record of earlier runs then has the disk's bound, and
-the group stops at a peer's restart until `accept-loss`. No fix has been tried.
-`TestKnownIssueReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp`.
+A second independent test restarted the member once before its quarantine. Its voting record of earlier runs then had the disk's bound, and
+the group stopped at a peer's restart until `accept-loss`.
+
+While a member is fenced, its record now keeps the bound of its last unfenced run apart, and the quarantine returns to that one. That costs 25 bytes.
+`TestReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp`.

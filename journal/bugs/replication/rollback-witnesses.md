@@ -31,6 +31,8 @@ compared by term first, is kept apart from a member's other evidence, and a time
 - If every node that knew of the commit has lost it too, no node differs from a run without the commit.
   `TestKnownIssueRollbackWithoutARecordOrAWitnessIsNoticed` shows both.
 
+The log archive [is now awaited](reboot-without-archive.md), so both need an archive that lacks the commit too.
+
 ## What is left short of that
 
 A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded.

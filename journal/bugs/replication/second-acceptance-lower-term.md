@@ -9,9 +9,9 @@ witnesses were down. At its next reboot it reported a loss, although it had lost
 had saved.
 
 **Fix.** The term comes from the group's clock, which a minority of wrong clocks cannot move. If [most clocks are ahead](clock-jump.md)
-at the first acceptance, the false report remains possible; an acceptance that hears the witnesses ends it.
-`TestKnownIssueAcceptanceSupersedesOneWithMostClocksAhead` shows that report.
+at the first acceptance, that is not enough. So `accept-loss` keeps the group's term in the operator's directory, under `accepted-terms/`, and the next acceptance starts above it.
+With an older copy of that directory, the false report remains possible.
 
 **Cost.** None.
 
-**Test.** `TestFastClockDoesNotRaiseTheTermOfAnAcceptance`.
+**Tests.** `TestFastClockDoesNotRaiseTheTermOfAnAcceptance`, `TestAcceptanceSupersedesOneWithMostClocksAhead`, and on real processes `TestAcceptancesSupersedeTheEvidenceOfClocksThatWereAhead`.

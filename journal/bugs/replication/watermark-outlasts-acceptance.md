@@ -10,6 +10,10 @@ time had passed the lost commit, and the group reported lost data again.
 **Failed attempt.** A member whose log has a loss epoch required no time. That removed the false report, but the group then served after
 a second loss that only a watermark showed: `TestWatermarkShowsALossWithinALossEpoch` failed.
 
-**Still open.** The watermark would need a term, which changes the ledger's replicated state. Another `accept-loss` restores service.
+**Fix.** The acceptance stores the latest time of its evidence in the marker, and no time up to that one counts afterwards. The term and the index of a bound still do.
+A term in the watermark would have changed the ledger's state and every relay.
 
-**Test.** `TestKnownIssueAcceptanceSupersedesAWatermarkWithSlowClocks`.
+**Cost.** Until the group's time has passed the lost commit, a watermark shows no second loss. It could not tell one from the first before, either.
+A witness that was silent at the acceptance, and knows a later time, can still cause the false report.
+
+**Tests.** `TestAcceptanceSupersedesAWatermarkWithSlowClocks`, `TestIndexShowsALossBehindAnAcceptedTime`, and on real processes `TestAcceptancesSupersedeTheEvidenceOfClocksThatWereAhead`.

@@ -133,10 +133,16 @@ func (c *Core) AcceptDataLoss(now Instant, absentIDs ...uint64) bool {
 	return true
 }
 
+// ObserveAcceptedTerm takes a term of the operator's previous acceptance, which no replica or reachable witness may know.
+func (c *Core) ObserveAcceptedTerm(term uint64) { c.loss.acceptedTerm = term }
+
 func (c *Core) getHighestKnownTerm() uint64 {
-	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
+	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm(), c.loss.acceptedTerm)
 }
 
 // GetAcceptanceBound returns the Config.Committed that replaces the stored evidence after AcceptDataLoss. Until a log
 // has an entry of the new loss epoch, a restarted replica therefore reports a loss again.
 func (c *Core) GetAcceptanceBound() CommitBound { return CommitBound{Term: c.fence.requiredTerm} }
+
+// GetAcceptedTimeMS returns the Config.AcceptedTimeMS after AcceptDataLoss.
+func (c *Core) GetAcceptedTimeMS() int64 { return max(c.loss.acceptedTimeMS, c.loss.reportedTimeMS) }

@@ -71,6 +71,8 @@ type ApplierConfig struct {
 	OnApplied    func(entry *machine.Entry)
 	OnLeadership func(isLeader bool)
 	OnSettings   func(settings *pb.GroupSettings) error
+	// OnWitnessed receives the results of Config.ListWitnessedCommits in the log, and must not retain their strings.
+	OnWitnessed func(commits []*pb.GroupCommit)
 	// GetTime reads a monotonic clock, by which a leader measures its commands. It may be nil.
 	GetTime func() time.Duration
 	// SnapshotBytes is the size of the entries after which a snapshot of a state
@@ -169,6 +171,9 @@ func (a *Applier) applyEntry(task Task) ([][]byte, error) {
 	logEntry, err := task.decodeEntry()
 	if err != nil {
 		return nil, err
+	}
+	if commits := logEntry.GetWitnessedCommits(); len(commits) > 0 && a.config.OnWitnessed != nil {
+		a.config.OnWitnessed(commits)
 	}
 	a.recordTermStart(raftEntry)
 	skipped := a.position.advanceCursor(version)

@@ -81,12 +81,6 @@ func (c *Core) mayHaveClientWriteAfter(header *pb.ArchiveCopyPart_Header) bool {
 	return false
 }
 
-// MayBeRolledBack reports whether only a witness can show that the group's disks are old: a majority is fenced, and this
-// replica has a log but no voting record of an earlier run.
-func (c *Core) MayBeRolledBack() bool {
-	return c.HasLog() && c.isMajorityFenced() && (c.config.VotingRecord == nil || c.config.VotingRecord.ID == 0)
-}
-
 // hasUnchangedCopy reports whether the replica has appended nothing since it loaded the log archive's copy.
 func (c *Core) hasUnchangedCopy() bool {
 	last := c.store.ArchiveCopy.GetLast()

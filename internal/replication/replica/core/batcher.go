@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -210,6 +211,9 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	}
 	c.addUnloggedSettings(logEntry)
 	c.lease.markEntry(logEntry)
+	if c.config.ListWitnessedCommits != nil && len(sealed.commands) > 0 && c.GetLoggedVersion() >= machine.VersionWitnessedCommits {
+		logEntry.WitnessedCommits = c.config.ListWitnessedCommits()
+	}
 	sealed.requests = logEntry.Requests
 	return encodeEntry(c.GetLoggedVersion(), logEntry)
 }

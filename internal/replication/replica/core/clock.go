@@ -78,8 +78,7 @@ func (c *Core) chooseStartTime() time.Duration {
 // needsAnotherClock reports whether a start must wait for a silent member's clock, because no peer has a steady clock
 // and the wall clocks that are known have no majority.
 func (c *Core) needsAnotherClock() bool {
-	hasSteadyClock := c.selectPeers(func(other *peer) bool { return other.answer != nil && other.hasInitializedClock }) != 0
-	if hasSteadyClock || c.selectSilent() == 0 {
+	if c.hasSteadyPeer() || c.selectSilent() == 0 {
 		return false
 	}
 	wallTimes, span := c.appendWallTimes(nil), c.config.MemberCount/2
@@ -89,6 +88,10 @@ func (c *Core) needsAnotherClock() bool {
 		}
 	}
 	return true
+}
+
+func (c *Core) hasSteadyPeer() bool {
+	return c.selectPeers(func(other *peer) bool { return other.answer != nil && other.hasInitializedClock }) != 0
 }
 
 func (c *Core) isBehindLog(wallTime time.Duration) bool {

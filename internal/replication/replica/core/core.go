@@ -165,12 +165,12 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
-		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
+		loss:      lossEvidence{saved: config.SavedCommit, acceptedTimeMS: config.AcceptedTimeMS},
 
 		witnessedTerms: map[uint64]CommitBound{},
 		clock:          NewSteadyClock(Instant{now.Monotonic, cmp.Or(config.SteadyTime, now.Wall)}),
 	}
-	c.loss.committed = c.loss.committed.dropIfSuperseded(last.term)
+	c.loss.addCommitBound(config.Committed.dropIfSuperseded(last.term))
 	c.restartGap = restartGap{
 		index: applied.Index, startTerm: applied.Term, startMS: applied.TimeMS, memberStartedAt: now.Monotonic,
 	}
@@ -270,6 +270,9 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.updateProgress()
 	c.updateThrottling()
 	c.askPeers()
+	if c.fence.startDelay == delayForTimeSource {
+		c.evaluateSurvey()
+	}
 	c.runElectionTimer()
 	c.drainRaft()
 	c.proposeReadmission()
@@ -316,6 +319,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		ReplacedMemberIds:   (c.selectAwaited() & c.selectReplaced()).listIDs(),
 		AwaitedWrites:       c.getAwaitedWrites(),
 		AwaitsPredecessor:   c.awaitsPredecessor(),
+		AwaitsArchive:       c.AwaitsArchive(),
 		DependsOnProvenCopy: c.IsFenced() && c.dependsOnProvenCopy(),
 		LastTerm:            c.last.term,
 		LastIndex:           c.last.index,

@@ -43,6 +43,7 @@ type fence struct {
 	isSurveyComplete bool
 	// hasSkippedPeers is true if requiredTerm stems from a partial survey.
 	hasSkippedPeers bool
+	startDelay      startDelay
 	lastQuestionAt  time.Duration
 	nextQuestionAt  time.Duration
 }

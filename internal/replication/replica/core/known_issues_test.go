@@ -52,6 +52,13 @@ func TestKnownIssueSlowFollowerOfALargeGroupStaysReady(t *testing.T) {
 	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
 }
 
+func TestKnownIssueLastingStepOfMostClocksLeavesNoLead(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError}
+	g.now += 2 * largeStepDelay
+	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
+}
+
 // Three replicas hold the second commit. One is silent, and the other two reboot with earlier disks.
 func TestKnownIssueGroupOfFiveWithTwoOldDisksAwaitsTheLastHolder(t *testing.T) {
 	g := startGroupOfFive(t)

@@ -53,6 +53,10 @@ func (b CommitBound) Merge(other CommitBound) CommitBound {
 
 // isReachedBy also compares the term, because the last entries of a deposed leader can be later than a commit of its successor.
 func (b CommitBound) isReachedBy(last logPosition, loggedTimeMS int64) bool {
+	if b.TimeMS == 0 {
+		// The index then orders the entries of a term.
+		loggedTimeMS = 0
+	}
 	return loggedTimeMS >= b.TimeMS && CommitBound{TimeMS: loggedTimeMS, Term: last.term, Index: last.index}.compareTo(b) >= 0
 }
 
@@ -88,9 +92,28 @@ type lossEvidence struct {
 	// absent holds the peers without which the operator has let the group continue.
 	absent memberSet
 
+	// acceptedTimeMS is the latest time that an accepted loss has given up. reportedTimeMS is the latest in any bound.
+	acceptedTimeMS, reportedTimeMS int64
+	// acceptedTerm is the argument of ObserveAcceptedTerm.
+	acceptedTerm uint64
+
 	isWitnessReportPending, hasWitnessReport bool
+	// isArchiveSilent is that of the last report.
+	isArchiveSilent bool
 	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
 	witnessClockOffset time.Duration
+}
+
+// addCommitBound drops a time that an accepted loss has given up. A watermark keeps that time without a term, and the
+// group's clock may be behind it.
+func (l *lossEvidence) addCommitBound(bound CommitBound) {
+	if bound.TimeMS != LostCommitBound.TimeMS {
+		l.reportedTimeMS = max(l.reportedTimeMS, bound.TimeMS)
+	}
+	if bound.TimeMS <= l.acceptedTimeMS {
+		bound.TimeMS = 0
+	}
+	l.committed = l.committed.Merge(bound)
 }
 
 func (l *lossEvidence) observeEntries(entries []*raftpb.Entry) {
@@ -119,9 +142,9 @@ func (c *Core) getReportedSavedCommit() *pb.SavedCommit {
 }
 
 // requestWitnessReport reports whether the survey waits for nodes outside the group. It needs them if a majority is
-// fenced, because every holder of a commit may then have lost it.
+// fenced or unverified, because every holder of a commit may then have lost it.
 func (c *Core) requestWitnessReport() bool {
-	return c.isMajorityFenced() && c.requestMissingWitnessReport()
+	return (c.isMajorityFenced() || c.isInUnverifiedMajority()) && c.requestMissingWitnessReport()
 }
 
 func (c *Core) isMajorityFenced() bool {
@@ -143,17 +166,22 @@ func (c *Core) requestMissingWitnessReport() bool {
 	if !c.lacksWitnessReport() {
 		return false
 	}
+	c.requestNextWitnessReport()
+	return true
+}
+
+func (c *Core) requestNextWitnessReport() {
 	if !c.loss.isWitnessReportPending {
 		c.loss.isWitnessReportPending, c.output.NeedsWitnessReport = true, true
 	}
-	return true
 }
 
 // ReceiveWitnessReport answers Output.NeedsWitnessReport. report.SteadyTimeNs is a reading at now, or 0.
 func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.now = now
 	c.loss.isWitnessReportPending, c.loss.hasWitnessReport = false, true
-	c.loss.committed = c.loss.committed.Merge(GetCommitBound(report))
+	c.loss.isArchiveSilent = report.GetIsArchiveSilent()
+	c.loss.addCommitBound(GetCommitBound(report))
 	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())
 	c.addWitnessedTerms(report)
 	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {

@@ -32,7 +32,7 @@ func checkFencedOrCurrent(m *testMember, expectedCount int) error {
 	return nil
 }
 
-func TestKnownIssueAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
+func TestAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.config.HasServedBefore, g.wallErrors = true, [3]time.Duration{time.Hour, time.Hour}
 	g.rebootOnDisks(createEmptyDisks())
@@ -40,10 +40,11 @@ func TestKnownIssueAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
 	saved := g.getAppliedCommit()
 	g.wallErrors = [3]time.Duration{}
 	g.rebootOnDisks(createEmptyDisks())
-	g.acceptLossOn(g.members...)
-	var err error
-	if g.rebootWithSavedCommit(g.listDisks(), saved, false) {
-		err = fmt.Errorf("saved_commit={%v} has stopped the group, expected the second acceptance to supersede it", saved)
+	for _, m := range g.members {
+		m.core.ObserveAcceptedTerm(saved.Term)
 	}
-	knownissue.ExpectFailure(t, "has stopped the group", err)
+	g.acceptLossOn(g.members...)
+	if g.rebootWithSavedCommit(g.listDisks(), saved, false) {
+		t.Errorf("saved_commit={%v} has stopped the group, expected the second acceptance to supersede it", saved)
+	}
 }

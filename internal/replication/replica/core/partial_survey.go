@@ -239,7 +239,7 @@ func (c *Core) evaluatePartialSurvey() {
 	required, isFound := c.findPartialBound()
 	switch {
 	case isFound && c.describeDataLoss() == "" && !c.needsAnotherClock() && !c.lacksServedHistory():
-		if !c.requestWitnessReport() {
+		if !c.requestWitnessReport() && !c.delayStart() {
 			c.loss.description = ""
 			c.fence.requiredCommit, c.fence.hasSkippedPeers = c.getRequiredCommit(), true
 			c.requireLog(required)

@@ -10,7 +10,7 @@ import (
 // leader can commit an entry that is not on its own disk, and then restart
 // without it; the other peers must be asked after that restart.
 func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
-	c.loss.committed = c.loss.committed.Merge(c.getAnsweredCommit(answer))
+	c.loss.addCommitBound(c.getAnsweredCommit(answer))
 	c.loss.saved = SelectLaterCommit(c.loss.saved, answer.GetSavedCommit())
 	if answer.GetIncarnation() != sender.incarnation {
 		sender.incarnation = answer.GetIncarnation()
@@ -33,7 +33,7 @@ func (c *Core) RestartSurvey(now Instant) {
 }
 
 func (c *Core) discardAnswers() {
-	c.fence.surveyStartedAt, c.fence.isSurveyComplete = c.now.Monotonic, false
+	c.fence.surveyStartedAt, c.fence.isSurveyComplete, c.fence.startDelay = c.now.Monotonic, false, noStartDelay
 	c.fence.nextQuestionAt = c.now.Monotonic + time.Millisecond
 	for _, other := range c.peers {
 		other.answer = nil
@@ -44,6 +44,7 @@ func (c *Core) discardAnswers() {
 // ones, so a loss that only their different ages suggest does not last, and neither does the requirement of entries
 // that a deposed leader never wrote.
 func (c *Core) evaluateSurvey() {
+	c.fence.startDelay = noStartDelay
 	switch {
 	case c.fence.isLifted:
 	case c.selectMissing() != 0:
@@ -52,7 +53,7 @@ func (c *Core) evaluateSurvey() {
 	case c.fence.isSurveyComplete && (c.loss.isAccepted || c.describeDataLoss() == ""):
 		c.loss.suspected, c.loss.description = nil, ""
 		c.requireLog(selectEarlierLog(c.fence.requiredLog, c.getSurveyedLog()))
-	case !c.requestWitnessReport() && !c.detectDataLoss():
+	case !c.requestWitnessReport() && !c.detectDataLoss() && !c.delayStart():
 		c.fence.isSurveyComplete = true
 		c.fence.requiredCommit = c.getRequiredCommit()
 		c.requireLog(c.getSurveyedLog())

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,8 +18,8 @@ import (
 
 // A rolled-back group uses its terms again. A term ID distinguishes those uses, and outlasts the compaction of the log.
 // See journal/bugs/replication/returned-disk-after-compaction.md.
-// maxTermStartCount bounds Position.TermStarts. It is part of the snapshot format.
-const maxTermStartCount = 1024
+// maxTermStartCount bounds Position.TermStarts. It is the most that the snapshot format can count.
+const maxTermStartCount = math.MaxUint16
 
 // ErrSupersededHistory stops a member whose group serves another history than that of the member's disk.
 var ErrSupersededHistory = fmt.Errorf("the group serves another history: %w", storage.ErrCorrupt)
@@ -66,7 +67,8 @@ func (a *Applier) recordTermStart(entry *raftpb.Entry) {
 	if start, isStart := decodeTermStart(starts, entry); isStart {
 		start.PreviousTimeMS = a.position.TimeMS
 		a.position.recordAcceptedLoss(starts, start, entry.GetData()[0])
-		a.position.TermStarts = slices.Concat(starts[max(len(starts)+1-maxTermStartCount, 0):], []TermStart{start})
+		// Every other copy of the position has a prefix of starts, which this does not modify.
+		a.position.TermStarts = append(starts[max(len(starts)+1-maxTermStartCount, 0):], start)
 	}
 }
 

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -309,14 +311,19 @@ func TestTermIDsAgreeWhileASnapshotIsInstalledAndReplayed(t *testing.T) {
 	}
 }
 
-func TestDiscardedTermStartsProveNothing(t *testing.T) {
+// applyTermStarts returns the position after termCount terms of one entry each.
+func applyTermStarts(termCount uint64) Position {
 	applier := &Applier{}
-	for term := uint64(1); term <= maxTermStartCount+1; term++ {
+	for term := uint64(1); term <= termCount; term++ {
 		data := encodeEntry(machine.VersionTermIDs, &pb.LogEntry{TimeMs: int64(term), Entropy: fmt.Appendf(nil, "%0*d", entropyBytes, term)})
 		applier.recordTermStart(&raftpb.Entry{Term: new(term), Index: new(term), Data: data})
 		applier.position.Index, applier.position.TimeMS = term, int64(term)
 	}
-	c := &Core{applied: applier.position, fence: fence{isLifted: true}, witnessedTerms: map[uint64]CommitBound{1: {Term: 1}}}
+	return applier.position
+}
+
+func TestDiscardedTermStartsProveNothing(t *testing.T) {
+	c := &Core{applied: applyTermStarts(maxTermStartCount + 1), fence: fence{isLifted: true}, witnessedTerms: map[uint64]CommitBound{1: {Term: 1}}}
 	c.compareWitnessedTerms()
 	if c.err != nil || c.findTermID(1) != 0 || c.findTermID(2) == 0 {
 		t.Errorf("error=%v and term IDs %d and %d, expected nil and an ID only at index=2", c.err, c.findTermID(1), c.findTermID(2))
@@ -361,6 +368,7 @@ func (g *testGroup) acceptLossWithSlowClocks() *pb.WitnessReport {
 	g.wallErrors = [3]time.Duration{-20 * time.Second, -20 * time.Second, -20 * time.Second}
 	g.rebootWithWitnessReport(disks, watermark)
 	g.acceptLossOn(g.members...)
+	g.config.AcceptedTimeMS = g.members[0].core.GetAcceptedTimeMS()
 	return watermark
 }
 
@@ -374,15 +382,30 @@ func TestWatermarkShowsALossWithinALossEpoch(t *testing.T) {
 }
 
 // See journal/bugs/replication/watermark-outlasts-acceptance.md.
-func TestKnownIssueAcceptanceSupersedesAWatermarkWithSlowClocks(t *testing.T) {
+func TestAcceptanceSupersedesAWatermarkWithSlowClocks(t *testing.T) {
 	g := startRecordingGroup(t)
 	watermark := g.acceptLossWithSlowClocks()
 	g.rebootWithWitnessReport(g.listDisks(), watermark)
-	var err error
 	if first := g.members[0].core; first.IsFenced() {
-		err = fmt.Errorf("member 1 is fenced with data_loss=%q", first.getDataLoss())
-		g.acceptLossOn(g.members...)
-		g.expectNoFailure(g.members...)
+		t.Errorf("member 1 is fenced with data_loss=%q", first.getDataLoss())
 	}
-	knownissue.ExpectFailure(t, "no log reaches", err)
+}
+
+func TestIndexShowsALossBehindAnAcceptedTime(t *testing.T) {
+	g := startRecordingGroup(t)
+	watermark := g.acceptLossWithSlowClocks()
+	disks := g.copyDisks()
+	g.commitCommand()
+	g.rebootWithWitnessReport(disks, g.members[0].core.getCommitBound().Merge(GetCommitBound(watermark)).BuildReport())
+	g.expectDataLoss("no log reaches", g.members...)
+}
+
+func TestTermStartOutlastsThousandsOfElections(t *testing.T) {
+	c := &Core{applied: applyTermStarts(5000)}
+	var snapshot bytes.Buffer
+	writeErr := writeTermStarts(&snapshot, c.applied.TermStarts)
+	starts, err := readTermStarts(&snapshot)
+	if err = errors.Join(writeErr, err); err != nil || c.findTermID(1) == 0 || !slices.Equal(starts, c.applied.TermStarts) {
+		t.Errorf("error=%v, first term_id=%d and %d restored starts, expected nil, an ID and 5000", err, c.findTermID(1), len(starts))
+	}
 }

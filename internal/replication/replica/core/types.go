@@ -55,6 +55,8 @@ type Config struct {
 	HasServedBefore bool
 	// Committed is what the group is known, from outside the store, to have committed.
 	Committed CommitBound
+	// AcceptedTimeMS is the result of GetAcceptedTimeMS that the driver has stored with GetAcceptanceBound, or 0.
+	AcceptedTimeMS int64
 	// SavedCommit is the latest commit that an earlier run knew from the witnesses' files, or nil.
 	SavedCommit *pb.SavedCommit
 	// VotingRecord is the last result of GetVotingRecord in an earlier run, or the zero value if that is lost. It is nil
@@ -64,6 +66,12 @@ type Config struct {
 	ServedTermStart TermStart
 	// SteadyTime continues the GetSteadyOffset of an earlier run at the time of New. If it is 0, the wall clock does.
 	SteadyTime time.Duration
+	// BootedAt is the monotonic time of the machine's boot. It counts only with IsClockUnsynchronized, which may be nil,
+	// and reports whether the kernel awaits the first correction of its wall clock.
+	BootedAt              time.Duration
+	IsClockUnsynchronized func() bool
+	// ListWitnessedCommits, which may be nil, returns the other groups' commits that the process knows.
+	ListWitnessedCommits func() []*pb.GroupCommit
 	// GetTimeShift is nil except in tests and benchmarks that let days pass. It is added to the group's clock at once.
 	GetTimeShift func() time.Duration
 	// IsUnservedSuccessor is true if the replica has replaced another one, and has never caught up.
@@ -169,7 +177,7 @@ type Position struct {
 	Checkpoint Checkpoint
 	Exclusion  Exclusion
 	Gaps       TimeGaps
-	// TermStarts holds the latest ones, in log order. It is never modified, only replaced.
+	// TermStarts holds the latest ones, in log order. Its elements are never modified.
 	TermStarts []TermStart
 	// AcceptedLosses holds the first TermStart of each loss epoch, in the same way.
 	AcceptedLosses []TermStart

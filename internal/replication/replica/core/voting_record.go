@@ -60,7 +60,7 @@ func (c *Core) restoreVotingRecord(newID uint64) {
 	}
 	c.voting.earlierTerm, c.voting.earlierLog = record.Term, logPosition{term: record.LogTerm, index: record.LogIndex}
 	c.voting.hasLostEntries = c.voting.hasLostEntries || !c.last.coversLog(c.voting.earlierLog)
-	c.loss.committed = c.loss.committed.Merge(record.Committed)
+	c.loss.addCommitBound(record.Committed)
 	for _, other := range c.peers {
 		other.recordID = record.PeerRecordIDs[other.id-1]
 	}
