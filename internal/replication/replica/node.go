@@ -128,7 +128,7 @@ func Start(config Config) (*Node, error) {
 		err = errors.Join(err, n.records.closeFile())
 		return nil, fmt.Errorf("start member %d of %s in %s: %w", config.MemberID, config.Group, config.Directory, err)
 	}
-	n.pacer.isDeviceBusy = disk.NewDeviceLoad(config.Directory).IsBusy
+	n.pacer.checkDevice = disk.NewDeviceLoad(config.Directory).IsBusy
 	n.isUnpermitted = n.isStartUnpermitted()
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	for index, connection := range config.Members {

@@ -29,7 +29,7 @@ const (
 	writtenBytesPerStateByte = 8
 )
 
-// The members of a group apply the same entries, so their snapshots fall due together. While the log grows fast, they
+// The members of a group apply the same entries, so their snapshots fall due together. While the log grows fast, or if the state is large, they
 // begin them in turn, at the start of time slots on the group's clock. A slot's duration is a power of two, on which members
 // with similar states agree, and suffices to write the state at slotBytesPerMS. See journal/decisions/latency-of-long-runs.md.
 const (
@@ -51,8 +51,8 @@ type snapshotProgress struct {
 type snapshotPacer struct {
 	// memberIndex, from 0, selects one of each memberCount slots.
 	memberIndex, memberCount int64
-	// isDeviceBusy is disk.DeviceLoad.IsBusy, or nil.
-	isDeviceBusy func(now time.Time) bool
+	// checkDevice is disk.DeviceLoad.IsBusy, or nil.
+	checkDevice func(now time.Time) bool
 	// isAdmitted is true if a snapshot should begin.
 	isAdmitted bool
 	// applyTime has been spent since the last snapshot, at which the store had written initialWrittenBytes.
@@ -61,10 +61,10 @@ type snapshotPacer struct {
 	last                snapshotProgress
 	// snapshotTime is the duration of the last snapshot.
 	snapshotTime time.Duration
-	// The log has grown by windowBytes since windowStart. isLogFast describes the preceding window.
-	windowStart time.Time
-	windowBytes int64
-	isLogFast   bool
+	// The log has grown by windowBytes since windowStart. The flags describe the preceding window.
+	windowStart             time.Time
+	windowBytes             int64
+	isLogFast, isDeviceBusy bool
 }
 
 // resetProgress follows the capture or the installation of a snapshot.
@@ -78,25 +78,32 @@ func (p *snapshotPacer) observeTask(startedAt, now time.Time, progress snapshotP
 	hasSlotStarted := p.hasSlotStarted(progress)
 	p.windowBytes, p.last = p.windowBytes+progress.logBytes-p.last.logBytes, progress
 	if elapsed := now.Sub(p.windowStart); elapsed >= logRateWindow {
-		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds()
+		// A stall of the device slows every log, and must not start their deferred snapshots.
+		p.isDeviceBusy = p.checkDevice != nil && p.checkDevice(now)
+		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds() || p.isLogFast && p.isDeviceBusy
 		p.windowStart, p.windowBytes = now, 0
 	}
+	isRequired, maxLogBytes := p.checkProgress(progress)
+	needsSlot := p.isLogFast || progress.stateFileBytes > minSlotMS*slotBytesPerMS
+	// The last condition bounds the log while the group's clock stands still.
+	p.isAdmitted = isRequired && (p.isAdmitted || !needsSlot || hasSlotStarted || progress.logBytes >= 2*maxLogBytes)
+}
+
+// checkProgress reports whether a snapshot is required, and the size of the log at which any load requires one.
+func (p *snapshotPacer) checkProgress(progress snapshotProgress) (isRequired bool, maxLogBytes int64) {
+	factor := int64(1)
+	if p.isDeviceBusy {
+		factor = busyDeviceFactor
+	}
+	maxLogBytes = factor * maxDeferralFactor * progress.dueBytes
 	isDue := progress.logBytes >= progress.dueBytes
 	isReplayLong := p.applyTime >= max(targetReplayTime, replayTimePerSnapshotTime*p.snapshotTime)
 	if !p.isLogFast {
-		p.isAdmitted = isDue || isReplayLong
-		return
+		return isDue || isReplayLong, maxLogBytes
 	}
-	factor := int64(1)
-	if p.isDeviceBusy != nil && p.isDeviceBusy(now) {
-		factor = busyDeviceFactor
-	}
-	maxLogBytes := factor * maxDeferralFactor * progress.dueBytes
 	writtenBytes, cheapBytes := progress.writtenBytes-p.initialWrittenBytes, writtenBytesPerStateByte*progress.stateFileBytes
-	isRequired := progress.logBytes >= maxLogBytes || isDue && p.applyTime >= maxReplayTime ||
-		isReplayLong && (writtenBytes >= factor*cheapBytes || writtenBytes >= cheapBytes && p.applyTime >= maxReplayTime)
-	// The last condition bounds the log while the group's clock stands still.
-	p.isAdmitted = isRequired && (p.isAdmitted || hasSlotStarted || progress.logBytes >= 2*maxLogBytes)
+	return progress.logBytes >= maxLogBytes || isDue && p.applyTime >= maxReplayTime ||
+		isReplayLong && (writtenBytes >= factor*cheapBytes || writtenBytes >= cheapBytes && p.applyTime >= maxReplayTime), maxLogBytes
 }
 
 // hasSlotStarted reports whether one of the member's slots starts after p.last and no later than progress.

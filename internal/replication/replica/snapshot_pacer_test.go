@@ -20,6 +20,7 @@ func TestSnapshotFollowsTheLogAndTheReplayTime(t *testing.T) {
 		"slow log on a busy device":       {isDeviceBusy: true, expectedSeconds: dueMiB},
 		"fast log on a busy device":       {fastMiB: 4, fastSeconds: 1000, isDeviceBusy: true, expectedSeconds: 120},
 		"long replay on a busy device":    {fastMiB: 2, fastSeconds: 1000, writtenMiB: 5, applyShare: 0.75, isDeviceBusy: true, expectedSeconds: 40},
+		"stall of a busy device":          {fastMiB: 4, fastSeconds: 15, isDeviceBusy: true, expectedSeconds: 15 + 12*dueMiB - 4*15},
 		"end of a burst":                  {fastMiB: 4, fastSeconds: 15, expectedSeconds: 18},
 		"long replay":                     {fastMiB: 2, fastSeconds: 1000, applyShare: 0.75, expectedSeconds: 40},
 		"long replay of a slow log":       {applyShare: 0.5, expectedSeconds: 6},
@@ -30,7 +31,7 @@ func TestSnapshotFollowsTheLogAndTheReplayTime(t *testing.T) {
 	} {
 		now := time.Unix(0, 0)
 		pacer := &snapshotPacer{windowStart: now, snapshotTime: time.Duration(testCase.snapshotSeconds) * time.Second}
-		pacer.isDeviceBusy = func(time.Time) bool { return testCase.isDeviceBusy }
+		pacer.checkDevice = func(time.Time) bool { return testCase.isDeviceBusy }
 		progress := snapshotProgress{dueBytes: dueMiB << 20, stateFileBytes: stateFileMiB << 20}
 		for snapshotIndex := range 2 {
 			seconds := 0

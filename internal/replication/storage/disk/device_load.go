@@ -14,7 +14,7 @@ import (
 // A device is busy if it has a request for minBusyShare of the time and writes minBusyBytesPerSecond. Neither suffices:
 // syncs occupy a slow device, and a fast one takes more bytes. See journal/decisions/latency-of-long-runs.md.
 const (
-	minBusyShare          = 0.5
+	minBusyShare          = 0.4
 	minBusyBytesPerSecond = 128 << 20
 	deviceSampleInterval  = 2 * time.Second
 	// busyHoldDuration keeps one quiet sample from starting the deferred work of every process at once.
