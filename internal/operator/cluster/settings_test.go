@@ -184,7 +184,7 @@ func TestOperatorToolsUseStoredSettings(t *testing.T) {
 
 func TestLedgerOneDayAheadIsRefused(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	started := clustertest.Start(t, "replica_count=1", "finder_count=0", "archive_count=0")
 	api := started.NewOperatorClient()
 	startLoad(t, api).stop()
 	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/3", ValueMS: 24 * 3_600_000})
