@@ -28,6 +28,8 @@ type pendingChanges struct {
 	ledger    graph.Ledger
 	changes   []pendingChange
 	followUps []followUp
+	// repetitions holds posting.isRepeated for each element of the ledger's queue in the netting window.
+	repetitions compact.Queue[bool]
 	// The padding keeps the workers from writing to a common cache line.
 	_ [128]byte
 }
@@ -52,7 +54,7 @@ func (f *Finder) changeLedgerFigures(prefetcher *compact.Prefetcher, pending *pe
 		}
 		prefetcher.Flush()
 		for index := range batch {
-			if next, isNeeded := f.applyChange(pending.ledger, &batch[index]); isNeeded {
+			if next, isNeeded := f.applyChange(pending, &batch[index]); isNeeded {
 				pending.followUps = append(pending.followUps, next)
 			}
 		}
@@ -60,14 +62,17 @@ func (f *Finder) changeLedgerFigures(prefetcher *compact.Prefetcher, pending *pe
 	pending.changes = pending.changes[:0]
 }
 
-func (f *Finder) applyChange(ledger graph.Ledger, applied *pendingChange) (next followUp, isNeeded bool) {
-	cause, changed := applied.cause, debt{applied.cause.Pair, ledger}
+func (f *Finder) applyChange(pending *pendingChanges, applied *pendingChange) (next followUp, isNeeded bool) {
+	cause, changed := applied.cause, debt{applied.cause.Pair, pending.ledger}
 	before, after := f.changeFigures(changed, &applied.change)
 	payer := f.getAccount(changed.getPayer())
 	next = followUp{cause: cause, isClosed: before > 0 && after <= 0}
 	switch cause.kind {
 	case kindDebt:
 		next.isShort = before >= 0 && after < 0
+		if cause.isIncrease() && !cause.isReleased {
+			pending.repetitions.Push(before > 0)
+		}
 	case kindTransfer:
 		next.isShort = payer.free < 0 && payer.free >= cause.amount
 	default:
@@ -82,9 +87,14 @@ func (f *Finder) applyChange(ledger graph.Ledger, applied *pendingChange) (next 
 	return next, isNeeded
 }
 
+// isIncrease reports whether e raises a debt outside any cycle.
+func (e *event) isIncrease() bool {
+	return e.kind == kindDebt && e.debtChange > 0 && e.Debtor != compact.None
+}
+
 // resetsDust reports whether e is a transfer into the payer's account, or a new debt of it.
 func (e *event) resetsDust() bool {
-	return e.kind == kindTransfer && e.amount > 0 || e.kind == kindDebt && e.debtChange > 0
+	return e.kind == kindTransfer && e.amount > 0 || e.isIncrease()
 }
 
 // followChanges brings the graph and the searches up to date with the figures that changeLedgerFigures has left.

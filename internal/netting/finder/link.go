@@ -22,7 +22,7 @@ type dueDebt struct {
 
 // linkPostings ends the wait of postings, and adds their debts to the graph.
 func (f *Finder) linkPostings(indexes []int32, isBacklog bool) {
-	debts := f.window.removePostings(&f.prefetcher, indexes)
+	debts := f.window.removePostings(&f.prefetcher, indexes, isBacklog || f.releases.receivedCount > 0)
 	workers := f.selectWorkers(linkTaskCount, len(debts)*postingScanCount)
 	switch {
 	case isBacklog:
@@ -42,7 +42,8 @@ func (f *Finder) linkPostings(indexes []int32, isBacklog bool) {
 }
 
 // removePostings returns the debts of the postings at indexes, which are valid until the next call.
-func (w *windowState) removePostings(prefetcher *compact.Prefetcher, indexes []int32) []dueDebt {
+// It omits the repeated ones, unless includesRepeated.
+func (w *windowState) removePostings(prefetcher *compact.Prefetcher, indexes []int32, includesRepeated bool) []dueDebt {
 	w.dueDebts = w.dueDebts[:0]
 	for batch := range slices.Chunk(indexes, prefetchCount) {
 		for _, index := range batch {
@@ -53,7 +54,9 @@ func (w *windowState) removePostings(prefetcher *compact.Prefetcher, indexes []i
 		prefetcher.Flush()
 		for _, index := range batch {
 			due := w.postings.Get(index)
-			w.dueDebts = append(w.dueDebts, dueDebt{debt: due.debt, isMatched: due.amount == 0})
+			if !due.isRepeated || includesRepeated {
+				w.dueDebts = append(w.dueDebts, dueDebt{debt: due.debt, isMatched: due.amount == 0})
+			}
 			w.unindexPosting(index)
 			w.postings.Remove(index)
 		}

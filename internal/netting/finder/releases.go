@@ -75,6 +75,7 @@ func (f *Finder) continueRelease() {
 			released := state.queue.PopOldest()
 			f.window.reserveAmounts(1)
 			f.addPosting(released.debt, released.amount, f.nowMS)
+			f.pending[released.ledger].repetitions.Push(false)
 		}
 		state.receivedCount = 0
 	}

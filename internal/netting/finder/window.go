@@ -42,6 +42,9 @@ type posting struct {
 	hasEqual bool
 	// hasNeighbor is true if a posting of the same amount precedes or follows it.
 	hasNeighbor bool
+	// isRepeated is true if the debt was positive before. It then is in the graph, or enters it with an earlier
+	// posting, so this one links nothing. It is set when the posting leaves its ledger's queue.
+	isRepeated bool
 	// amount is 0 once a cycle of equal amounts has taken it.
 	amount int64
 	// originMS estimates when the posting reached its ledger. Counting from there,
@@ -85,7 +88,7 @@ func (f *Finder) addPostings(inputs []*Input) {
 			f.window.reserveAmounts(len(batch))
 			for index := range batch {
 				switch e := &batch[index]; {
-				case e.kind != kindDebt || e.debtChange <= 0 || e.Debtor == compact.None:
+				case !e.isIncrease():
 				case e.isReleased:
 					f.releases.addDebt(debt{e.Pair, input.ledger}, e.debtChange, f.nowMS)
 				default:
@@ -149,7 +152,11 @@ func (f *Finder) closeWindow() {
 	}
 	if extendedCount := len(window.dueIndexes); isDue {
 		for ledger := range window.queues {
+			start := len(window.dueIndexes)
 			window.dueIndexes = window.takeDuePostings(window.dueIndexes, &window.queues[ledger], cutoffMS)
+			for _, index := range window.dueIndexes[start:] {
+				window.postings.Get(index).isRepeated = f.pending[ledger].repetitions.Pop()
+			}
 		}
 		if !isBurst && windowMS > 0 {
 			rest := slices.DeleteFunc(window.dueIndexes[extendedCount:], f.extendWait)
