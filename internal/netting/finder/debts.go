@@ -26,36 +26,40 @@ func (d debt) getPayee() graph.Account {
 
 // debtTable holds the amounts of each ledger's debts. Goroutines may change different ledgers
 // concurrently, or different partitions of pairs.
-type debtTable []compact.PartitionedMap[int64]
+type debtTable struct {
+	amounts []compact.PartitionedMap[int64]
+	// keepsZeros leaves a debt that becomes 0 in its table, so that goroutines may change any different debts that exist.
+	keepsZeros bool
+}
 
-func (t debtTable) getCount() (count int) {
-	for ledger := range t {
-		count += t[ledger].GetCount()
+func (t *debtTable) getCount() (count int) {
+	for ledger := range t.amounts {
+		count += t.amounts[ledger].GetCount()
 	}
 	return count
 }
 
-func (t debtTable) prefetchAmount(prefetcher *compact.Prefetcher, owed debt) {
-	t[owed.ledger].Prefetch(prefetcher, owed.GetPartition(), owed.GetKey())
+func (t *debtTable) prefetchAmount(prefetcher *compact.Prefetcher, owed debt) {
+	t.amounts[owed.ledger].Prefetch(prefetcher, owed.GetPartition(), owed.GetKey())
 }
 
 // addAmount returns the sum, which may be negative. It moves no other debt unless changed is new or becomes 0.
-func (t debtTable) addAmount(changed debt, change int64) int64 {
-	amounts, partition, key := &t[changed.ledger], changed.GetPartition(), changed.GetKey()
+func (t *debtTable) addAmount(changed debt, change int64) int64 {
+	amounts, partition, key := &t.amounts[changed.ledger], changed.GetPartition(), changed.GetKey()
 	amount := amounts.Find(partition, key)
 	if amount == nil {
 		amount = amounts.Insert(partition, key)
 	}
 	sum := *amount + change
 	*amount = sum
-	if sum == 0 {
+	if sum == 0 && !t.keepsZeros {
 		amounts.Remove(partition, key)
 	}
 	return sum
 }
 
 func (f *Finder) getDebtAmount(owed debt) int64 {
-	if amount := f.debts[owed.ledger].Find(owed.GetPartition(), owed.GetKey()); amount != nil {
+	if amount := f.debts.amounts[owed.ledger].Find(owed.GetPartition(), owed.GetKey()); amount != nil {
 		return max(*amount, 0)
 	}
 	return 0

@@ -13,7 +13,6 @@
 package finder
 
 import (
-	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -84,9 +83,8 @@ type Finder struct {
 	isActive      bool
 	nowMS         int64
 
-	graph *pairgraph.Graph
-	// While workers search, commitMutex guards the changes of graph, and the six tables below.
-	commitMutex  sync.Mutex
+	graph        *pairgraph.Graph
+	commits      commitState
 	debts        debtTable
 	accounts     accountTable
 	participants participantTable
@@ -125,7 +123,7 @@ func New(config Config) *Finder {
 		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),
-		debts:              make(debtTable, len(config.Ledgers)),
+		debts:              debtTable{amounts: make([]compact.PartitionedMap[int64], len(config.Ledgers))},
 		accounts:           newAccountTable(len(config.Ledgers)),
 		pending:            make([]pendingChanges, len(config.Ledgers)),
 		participants:       newParticipantTable(),

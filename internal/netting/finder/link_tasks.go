@@ -89,19 +89,11 @@ func (t *linkTask) linkDebts(w *worker) {
 	}
 }
 
-// startMutualCycle declines unless the payers' funds cover all of their debts, or the cycle needs no cash.
-// No order of such cycles exhausts an account, so the tasks need not change the accounts that they share.
+// startMutualCycle declines unless the payers are ample, so that the tasks need not change the accounts that they share.
 func (t *linkTask) startMutualCycle(route Route, _ ledgerChoices) (isStarted, isDeclined bool) {
 	f := t.finder
-	record := f.newCycleRecord(&route)
-	for hopIndex := range record.cashHops.listHops() {
-		payer := f.getAccount(route.getDebt(hopIndex).getPayer())
-		if payer.hasLimits || !payer.coversDebts(payer.free) {
-			return false, true
-		}
-	}
-	record.amount, _ = f.getLimitsExcept(&route, record.cashHops)
-	if exposedHops, _ := f.assessRisk(&route); exposedHops != 0 || record.amount == 0 || len(t.cycles) >= t.capacity {
+	record, isAmple := f.newAmpleRecord(&route)
+	if !isAmple || record.amount == 0 || len(t.cycles) >= t.capacity {
 		return false, true
 	}
 	for hopIndex := range int(route.HopCount) {

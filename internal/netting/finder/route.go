@@ -108,6 +108,9 @@ func (f *Finder) chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices
 // widenRoute moves each hop that limits route to the largest of its choices. A path then needs fewer cycles, which
 // saves 2% of the legs at high rates. See journal/decisions/planning-goroutine.md.
 func (f *Finder) widenRoute(route *Route, choices ledgerChoices) {
+	if f.sparedLedgers == 0 || route.HopCount == swap.MinHops {
+		return
+	}
 	// No choice of ledgers carries more than a hop that has only one.
 	limit := int64(math.MaxInt64)
 	var flexibleHops hopSet

@@ -57,12 +57,17 @@ func (f *Finder) getCapacity(share capacityShare) int {
 	if !f.isActive {
 		return 0
 	}
+	return f.getShareLimit(share) - f.cycles.inFlightCount
+}
+
+// getShareLimit returns the number of cycles in flight up to which those of share start.
+func (f *Finder) getShareLimit(share capacityShare) int {
 	limit := f.getInFlightLimit()
 	if share == shareImport {
 		allowance := min(limit+importAllowance, f.config.MaxInFlight)
-		return min(shareImport.computeCount(allowance), shareBackground.computeCount(limit)) - f.cycles.inFlightCount
+		return min(shareImport.computeCount(allowance), shareBackground.computeCount(limit))
 	}
-	return share.computeCount(limit) - f.cycles.inFlightCount
+	return share.computeCount(limit)
 }
 
 func (f *Finder) hasCapacity(share capacityShare) bool {

@@ -205,7 +205,7 @@ func (f *Finder) continueSweep() {
 		workerCount := 1 + min(factor, 2)*expectedScanCount/(sweepStepCount*f.minWorkerScanCount)
 		workers := f.workers[:min(len(f.workers), workerCount)]
 		step.maxScanCount = int64(len(workers) * stepScanCount * factor)
-		runOnEach(workers, func(w *worker) { w.runSweepItems(step) })
+		f.runCommittingWorkers(workers, func(w *worker) { w.runSweepItems(step) })
 		state.scanCount += int(step.scanCount.Load())
 		state.items = keepUnfinished(state.items, min(int(step.takenCount.Load()), len(state.items)))
 	}
@@ -263,12 +263,14 @@ func (w *worker) runSweepItems(step *sweepStep) {
 func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops []sweep.Hop) bool {
 	f := w.finder
 	w.prefetchPath(path)
+	w.prefetcher.Flush()
+	f.commits.prefetchLocks(&w.prefetcher, path)
 	for hopIndex := range hops {
 		if hopLedgers := hops[hopIndex].Ledgers & ledgers; hopLedgers != 0 {
 			f.prefetchDebt(&w.prefetcher, debt{path.GetPair(hopIndex), f.chooseLedger(hopLedgers)})
 		}
 	}
-	w.prefetcher.Flush()
+	w.prefetcher.FlushForWriting()
 	w.sweeper.ScanCount += legScanCount / passScanCost * int(path.HopCount)
 	defer f.updateHops(path, hops)
 	// A failure is final only if no other worker has removed one of its choices since they were listed.
@@ -278,14 +280,12 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 			return true
 		}
 		route := f.chooseFirstLedgers(path, &choices)
-		f.lockCommits()
-		hasCapacity := f.hasCapacity(f.getSweepShare())
-		if hasCapacity && !f.startWidestCycle(&route, &choices) {
-			failed = choices
-		}
-		f.commitMutex.Unlock()
+		isStarted, hasCapacity := w.commitRoute(&route, &choices, f.getSweepShare())
 		if !hasCapacity {
 			return false
+		}
+		if !isStarted {
+			failed = choices
 		}
 	}
 }

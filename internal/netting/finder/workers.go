@@ -1,17 +1,14 @@
 package finder
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/netting/sweep"
-	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 const (
@@ -20,14 +17,12 @@ const (
 	maxTaskRoundCount = 32
 	maxTaskScanCount  = 300_000
 	// A worker finds one cycle for each of up to maxRoundSize tasks, and commits them together. That
-	// overlaps their cache misses and keeps the workers from queuing for the lock. In a small
+	// overlaps their cache misses. In a small
 	// graph the cycles would share debts, so a round has one task for every debtsPerTask debts.
 	maxRoundSize = 12
 	debtsPerTask = 10_000
 	// minRoundCount rounds for each worker keep the workers' shares of a step even.
 	minRoundCount = 6
-	// spinAttemptCount attempts to take the commit lock last about as long as one round holds it.
-	spinAttemptCount = 20_000
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
 	// eventScanCount is the weight of applying one event, and postingScanCount that of linking one posting. They are
@@ -74,7 +69,7 @@ type taskBatch struct {
 	roundSize  int
 }
 
-// worker searches the graph without a lock, and commits its cycles under Finder.commitMutex.
+// worker searches the graph without a lock, and commits its cycles as commits.go describes.
 // Commits only remove cycles, so they invalidate no other worker's proof that there is none.
 type worker struct {
 	finder     *Finder
@@ -82,6 +77,7 @@ type worker struct {
 	sweeper    sweep.Worker
 	prefetcher compact.Prefetcher
 	running    []runningTask
+	commits    workerCommits
 	// pairs is scratch memory.
 	pairs []pairgraph.Pair
 	// paths is the memory of the tasks' paths in one step.
@@ -95,7 +91,7 @@ func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
 	workers := f.selectWorkers(len(tasks), expectedScanCount)
 	batch := &taskBatch{tasks: tasks}
 	batch.roundSize = min(1+f.debts.getCount()/debtsPerTask, 1+len(tasks)/len(workers)/minRoundCount, maxRoundSize)
-	runOnEach(workers, func(w *worker) { w.runBatch(batch) })
+	f.runCommittingWorkers(workers, func(w *worker) { w.runBatch(batch) })
 }
 
 // selectWorkers returns as many workers as expectedScanCount pays for, from 1 to taskCount.
@@ -124,38 +120,25 @@ func runOnEach(workers []*worker, run func(*worker)) {
 }
 
 func (w *worker) runBatch(batch *taskBatch) {
-	// The first routedCount running tasks have a route that is not yet committed.
-	routedCount := 0
 	w.paths = w.paths[:0]
-	for w.takeTasks(batch, batch.roundSize-len(w.running)); len(w.running) > 0; {
-		start := routedCount
-		for index := start; index < len(w.running); index++ {
+	for w.takeTasks(batch, batch.roundSize); len(w.running) > 0; w.takeTasks(batch, batch.roundSize-len(w.running)) {
+		routedCount := 0
+		for index := range w.running {
 			if w.findRoute(&w.running[index]) {
 				w.running[routedCount] = w.running[index]
 				routedCount++
 			}
 		}
 		w.running = w.running[:routedCount]
-		w.prepareRoutes(w.running[start:])
-		if routedCount > 0 && !w.finder.commitMutex.TryLock() {
-			// Searching on is better than waiting, while the routes are few enough to stay valid.
-			if routedCount < 2*batch.roundSize && w.takeTasks(batch, 1) {
-				continue
-			}
-			w.finder.lockCommits()
-		}
-		if routedCount > 0 {
-			w.commitRoutes()
-		}
-		routedCount = 0
-		w.takeTasks(batch, batch.roundSize-len(w.running))
+		w.prepareRoutes(w.running)
+		w.commitRoutes()
 	}
 }
 
-// takeTasks adds up to count tasks to the worker's round, and reports whether there was one.
-func (w *worker) takeTasks(batch *taskBatch, count int) bool {
+// takeTasks adds up to count tasks to the worker's round.
+func (w *worker) takeTasks(batch *taskBatch, count int) {
 	if count <= 0 {
-		return false
+		return
 	}
 	if taken := int(batch.takenCount.Load()); taken < len(batch.tasks) && batch.tasks[taken].isDeferred {
 		// Each of these is long, so they are spread over the workers.
@@ -167,7 +150,6 @@ func (w *worker) takeTasks(batch *taskBatch, count int) bool {
 		w.finder.graph.PrefetchSearch(&w.prefetcher, batch.tasks[index].Pair)
 	}
 	w.prefetcher.Flush()
-	return start < len(batch.tasks)
 }
 
 // findRoute sets the path of the shortest cycle of a task, in one currency after another.
@@ -267,19 +249,19 @@ func (w *worker) prepareRoutes(tasks []runningTask) {
 		for hopIndex := range int(current.route.HopCount) {
 			f.prefetchDebt(&w.prefetcher, current.route.getDebt(hopIndex))
 		}
+		f.commits.prefetchLocks(&w.prefetcher, &current.route.Path)
 	}
-	w.prefetcher.Flush()
+	w.prefetcher.FlushForWriting()
 }
 
 // commitRoutes starts the round's cycles, unless others have used up a debt or the cash.
-// It ends the tasks that find no capacity or have had their rounds, and releases the commit lock.
+// It ends the tasks that find no capacity or have had their rounds.
 func (w *worker) commitRoutes() {
-	f := w.finder
-	defer f.commitMutex.Unlock()
 	for index := range w.running {
-		current := &w.running[index]
-		hasCapacity := f.hasCapacity(current.share)
-		isStarted := hasCapacity && current.isRouted && f.startWidestCycle(&current.route, &current.choices)
+		current, isStarted, hasCapacity := &w.running[index], false, true
+		if current.isRouted {
+			isStarted, hasCapacity = w.commitRoute(&current.route, &current.choices, current.share)
+		}
 		if !isStarted && current.route.HopCount == 2 {
 			current.skipsLookUp = true
 		}
@@ -293,32 +275,4 @@ func (w *worker) commitRoutes() {
 	}
 	w.running = slices.DeleteFunc(w.running,
 		func(current runningTask) bool { return current.outcome == graph.OutcomeFound })
-}
-
-// lockCommits never parks the goroutine. The lock is held for microseconds, and a parked worker
-// waits far longer: it becomes runnable on the thread of the holder, which goes on searching.
-func (f *Finder) lockCommits() {
-	for attemptCount := 1; !f.commitMutex.TryLock(); attemptCount++ {
-		if attemptCount%spinAttemptCount == 0 {
-			runtime.Gosched()
-			threads.YieldCore()
-		}
-	}
-}
-
-// startWidestCycle starts a cycle on route or, if cash limits that, on the best of choices. It reports whether it has.
-func (f *Finder) startWidestCycle(route *Route, choices *ledgerChoices) bool {
-	if f.sparedLedgers != 0 && route.HopCount > swap.MinHops {
-		f.widenRoute(route, *choices)
-	}
-	debtLimit, cashLimit := f.getRouteLimits(route)
-	if cashLimit < debtLimit {
-		*route = f.chooseWidestLedgers(&route.Path, choices)
-		debtLimit, cashLimit = f.getRouteLimits(route)
-	}
-	amount := min(debtLimit, cashLimit)
-	if amount > 0 {
-		f.startCycle(route, amount, debtLimit)
-	}
-	return amount > 0
 }

@@ -2,8 +2,8 @@
 // arc for each debtor and creditor, labelled with the ledgers on which that debt
 // can be netted, and no amounts. Fundable has the meaning given in package graph.
 //
-// Searches run concurrently with each other, and with one goroutine at a time
-// that calls RemoveLedger and SetConstraints. Those calls may only remove
+// Searches run concurrently with each other, with calls of ClearLedger for different pairs, and with
+// one goroutine at a time that calls RemoveLedger and SetConstraints. Those calls may only remove
 // cycles meanwhile, so a search that finds none is right. Without searches, goroutines
 // may call RemoveLedger and AddLedgerInPlace for pairs of different partitions. Every
 // other change needs exclusive access.
@@ -221,9 +221,22 @@ func (g *Graph) addToListedPair(pair Pair, record *pairRecord, ledger graph.Ledg
 
 // RemoveLedger removes ledger from pair, if it is there.
 func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
+	if g.ClearLedger(pair, ledger) {
+		g.QueueEmptyPair(pair)
+	}
+}
+
+// QueueEmptyPair leaves the arcs of pair to RemoveEmptyPairs.
+func (g *Graph) QueueEmptyPair(pair Pair) {
+	emptied := &g.emptied[pair.GetPartition()]
+	*emptied = append(*emptied, pair)
+}
+
+// ClearLedger is RemoveLedger without QueueEmptyPair, which the caller must call later if isEmptied.
+func (g *Graph) ClearLedger(pair Pair, ledger graph.Ledger) (isEmptied bool) {
 	record := g.pairs.Find(pair.GetKey())
 	if record == nil || !graph.LedgerSet(record.ledgers).Contains(ledger) {
-		return
+		return false
 	}
 	ledgers := record.ledgers &^ uint64(ledger.AsSet())
 	for direction := range Backward + 1 {
@@ -236,10 +249,7 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 		}
 	}
 	atomic.StoreUint64(&record.ledgers, ledgers)
-	if ledgers == 0 {
-		emptied := &g.emptied[pair.GetPartition()]
-		*emptied = append(*emptied, pair)
-	}
+	return ledgers == 0
 }
 
 // findArc returns the position of the arc of a listed pair.
