@@ -85,15 +85,22 @@ func (w *Worker) growTrees() {
 	forward, backward := &w.trees[pairgraph.Forward], &w.trees[pairgraph.Backward]
 	w.expandFrontier(pairgraph.Backward)
 	for min(forward.frontierCost, backward.frontierCost) > 0 {
-		direction := pairgraph.Forward
-		if backward.frontierCost <= forward.frontierCost {
+		direction, forwardCost := pairgraph.Forward, forward.frontierCost
+		if w.distances != nil {
+			forwardCost /= prunedScanDivisor
+		}
+		if backward.frontierCost <= forwardCost {
 			direction = pairgraph.Backward
 		}
-		if forward.depth+backward.depth == w.hopLimit-1 {
+		switch {
+		case forward.depth+backward.depth == w.hopLimit-1:
 			w.expandWithin(direction)
 			return
+		case direction == pairgraph.Forward && w.distances != nil:
+			w.expandPruned()
+		default:
+			w.expandFrontier(direction)
 		}
-		w.expandFrontier(direction)
 	}
 }
 

@@ -7,6 +7,8 @@
 package sweep
 
 import (
+	"sync"
+
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
@@ -31,6 +33,8 @@ type Sweep struct {
 	setOff bool
 	// core holds the arcs that may lie on a fundable cycle of three or more hops. periphery is the same without hubs.
 	core, periphery network
+	// distances has an element for each hopRange of the core.
+	distances [maxHopCount]hubDistances
 
 	// Scratch memory.
 	edges, reversed             []edge
@@ -44,7 +48,8 @@ type Pass struct {
 	pivot   int32
 	hopRange
 	// changes is nil for a hub, all of whose cycles are searched.
-	changes []Change
+	changes   []Change
+	distances *hubDistances
 }
 
 // hopRange makes a pass clear its cycles of up to firstHopLimit hops, then those of one more, and so on to hopLimit.
@@ -89,9 +94,14 @@ func (s *Sweep) Prepare(setOff bool, minHubDegree int32) {
 	s.trimEdges(minTrimShare)
 	s.buildNetwork(&s.periphery, neverHub)
 	changePasses := s.listChangePasses()
-	for _, hops := range hubRanges {
+	for index, hops := range hubRanges {
+		s.distances[index].once = sync.Once{}
 		for pivot := range hubCount {
-			s.Passes = append(s.Passes, Pass{network: &s.core, pivot: pivot, hopRange: hops})
+			pass := Pass{network: &s.core, pivot: pivot, hopRange: hops}
+			if pivot < distanceHubCount {
+				pass.distances = &s.distances[index]
+			}
+			s.Passes = append(s.Passes, pass)
 		}
 	}
 	for _, hopLimit := range [...]int{5, maxHopCount} {

@@ -40,6 +40,9 @@ type Worker struct {
 	endLedgers [2]graph.LedgerSet
 	firstArcs  []firstArc
 	hopRange
+	// distances is nil unless the pivot is one of their hubs. liveArcs is scratch memory.
+	distances *hubDistances
+	liveArcs  []arcEnds
 
 	labels       []label
 	trees        [2]tree
@@ -81,6 +84,9 @@ func (w *Worker) RunPass(s *Sweep, pass *Pass, ledgers graph.LedgerSet, committe
 	if len(w.labels) < len(w.network.participants) {
 		w.labels = resize(w.labels, len(w.network.participants))
 	}
+	if w.distances = pass.distances; w.distances != nil {
+		w.distances.once.Do(func() { w.computeDistances(w.distances) })
+	}
 	rest := w.listFirstArcs(pass.changes)
 	if funded := rest & w.network.getFunded(w.pivot); funded != 0 {
 		w.clearCycles(funded, ledgers)
@@ -105,6 +111,9 @@ func (w *Worker) listFirstArcs(changes []Change) (firstLedgers graph.LedgerSet) 
 	w.firstArcs = w.firstArcs[:0]
 	start, arcs := w.network.starts[pairgraph.Forward][w.pivot], w.network.getArcs(pairgraph.Forward, w.pivot)
 	for index := range arcs {
+		if !w.mayStartCycle(arcs[index].neighbor) {
+			continue
+		}
 		ledgers, creditor := accountLedgers, w.network.participants[arcs[index].neighbor]
 		_, isChanged := slices.BinarySearchFunc(changes, creditor,
 			func(change Change, creditor int32) int { return cmp.Compare(change.Creditor, creditor) })
