@@ -20,6 +20,7 @@
 - [The CPU time of the columnar codecs](codec-cpu-time.md)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
+- [Commits without a common lock](concurrent-commits.md)
 - [A confirmation stores bounds](confirmed-debts.md)
 - [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
@@ -56,6 +57,7 @@
 - [History by account](history-by-account.md)
 - [History layout](history-layout.md)
 - [Plan and bound with the hop limit](hop-limit.md)
+- [One search for the distances to 64 hubs](hub-distances.md)
 - [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md) (known issue)
 - [A busy heap gets its huge pages back](huge-page-repair.md)
 - [A replica is ready only while it applies entries](hung-disk.md)

@@ -2,6 +2,7 @@ package finder
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -40,6 +41,9 @@ const (
 	kindLegReturned
 )
 
+// commonKinds has a bit for each kind of event that is not rare.
+const commonKinds uint = 1<<kindDebt | 1<<kindTransfer | 1<<kindLegGranted | 1<<kindLegClaimed
+
 // event is one change of a ledger.
 type event struct {
 	pairgraph.Pair
@@ -65,6 +69,8 @@ type Input struct {
 	isLast bool
 	// isHint marks hints and their retractions, which are no part of the journal.
 	isHint bool
+	// hasRareEvents is false if events has only debts, transfers, and the grants and claims of legs.
+	hasRareEvents bool
 	// header is zero for a heartbeat.
 	header           journal.Header
 	participantCount int
@@ -162,6 +168,7 @@ func (d *Decoder) decodeBatch(last Input, batch []byte, visit func(*Input)) erro
 			return fmt.Errorf("decode the journal of ledger %d at cursor=%d: %w", getLedgerID(d.ledger), cursor, err)
 		}
 		d.translateAccounts()
+		input.hasRareEvents = slices.ContainsFunc(input.events, func(e event) bool { return commonKinds>>e.kind&1 == 0 })
 		d.hints.confirmHints(input.events)
 		input.participantCount = d.participantCount
 		if !hasMore && last.isLast {

@@ -18,16 +18,20 @@ func (f *Finder) Apply(input *Input) {
 	f.ApplyAll([]*Input{input})
 }
 
-// ApplyAll is Apply for each of inputs. It follows cycles and participants in their order, and then changes the
-// figures of each ledger concurrently. The netting window, which neither reads, is filled beside both.
+// ApplyAll is Apply for each of inputs. This goroutine follows cycles and participants, and workers change the
+// figures of each ledger that it has finished. The netting window, which neither reads, is filled beside both.
 func (f *Finder) ApplyAll(inputs []*Input) {
 	eventCount := 0
 	for _, input := range inputs {
 		eventCount += len(input.events)
+		for f.graph.GetParticipantCount() < input.participantCount {
+			f.addParticipant()
+		}
 	}
 	f.dustPass.isStale = f.dustPass.isStale || eventCount > 0
 	var filling sync.WaitGroup
-	if len(f.selectWorkers(2, eventCount*eventScanCount)) > 1 {
+	workers := f.selectWorkers(1+len(f.pending), eventCount*eventScanCount)
+	if len(workers) > 1 {
 		filling.Go(func() { f.addPostings(inputs) })
 	} else {
 		f.addPostings(inputs)
@@ -38,17 +42,7 @@ func (f *Finder) ApplyAll(inputs []*Input) {
 			inputPool.Put(input)
 		}
 	}()
-	for _, input := range inputs {
-		f.applyInput(input)
-	}
-	f.runTasks(1+len(f.pending), eventCount*eventScanCount, func(w *worker, index int) {
-		if index == 0 {
-			// No change of figures reads the graph, so this part of the last step costs no time of its own.
-			f.graph.RemoveEmptyPairs()
-		} else {
-			f.changeLedgerFigures(&w.prefetcher, &f.pending[index-1])
-		}
-	})
+	f.applyOnWorkers(inputs, workers)
 	for ledger := range f.pending {
 		f.followChanges(&f.pending[ledger])
 	}
@@ -61,10 +55,59 @@ func (f *Finder) ApplyAll(inputs []*Input) {
 	}
 }
 
-func (f *Finder) applyInput(input *Input) {
-	for f.graph.GetParticipantCount() < input.participantCount {
-		f.addParticipant()
+// applyOnWorkers applies inputs, apart from their postings and follow-ups.
+func (f *Finder) applyOnWorkers(inputs []*Input, workers []*worker) {
+	// Following the inputs of overlapped ledgers changes no account and no arc.
+	var overlapped graph.LedgerSet
+	if len(workers) > 1 && f.hasOnlyOrdinaryCycles() {
+		overlapped = graph.AllLedgers
 	}
+	for _, input := range inputs {
+		if input.hasRareEvents {
+			overlapped &^= input.ledger.AsSet()
+		}
+	}
+	f.applyLedgerInputs(inputs, ^overlapped)
+	if !f.hasOnlyOrdinaryCycles() {
+		f.applyLedgerInputs(inputs, overlapped)
+		overlapped = 0
+	}
+	followed := make(chan *pendingChanges, len(f.pending))
+	runOnEach(workers, func(w *worker) {
+		if w == workers[len(workers)-1] {
+			// No change of figures reads the graph, so this part of the last step costs no time of its own.
+			f.graph.RemoveEmptyPairs()
+		}
+		if w == workers[0] {
+			for index := range f.pending {
+				f.applyLedgerInputs(inputs, overlapped&graph.Ledger(index).AsSet())
+				if len(f.pending[index].changes) > 0 {
+					followed <- &f.pending[index]
+				}
+			}
+			close(followed)
+		}
+		for pending := range followed {
+			f.changeLedgerFigures(&w.prefetcher, pending)
+		}
+	})
+}
+
+// hasOnlyOrdinaryCycles reports whether no cycle can be exposed, await a participant's lock or be a probe.
+func (f *Finder) hasOnlyOrdinaryCycles() bool {
+	return len(f.participants.selfLocking) == 0 && f.probes.refusedLedgers == 0
+}
+
+// applyLedgerInputs calls applyInput for those of inputs that belong to ledgers.
+func (f *Finder) applyLedgerInputs(inputs []*Input, ledgers graph.LedgerSet) {
+	for index := 0; ledgers != 0 && index < len(inputs); index++ {
+		if ledgers.Contains(inputs[index].ledger) {
+			f.applyInput(inputs[index])
+		}
+	}
+}
+
+func (f *Finder) applyInput(input *Input) {
 	state := &f.ledgers[input.ledger]
 	for batch := range slices.Chunk(input.events, prefetchCount) {
 		f.prefetchEvents(batch)

@@ -41,6 +41,29 @@ func TestCycleStartsAtOnceWithoutWindow(t *testing.T) {
 	f.expectQueued(20)
 }
 
+func TestPostingsOfABusyDebtShareOneLegInEachWindow(t *testing.T) {
+	const postingCount, postingsPerWindow = 60, 10
+	config := newConfig()
+	config.NettingWindow = (postingsPerWindow - 1) * stepMS * time.Millisecond
+	f := newFixture(t, config)
+	f.postObligation(1, "b", "a", 1_000_000)
+	// The old debts keep the new ones from forming a batch, and the chains make the window apply.
+	f.postUnrelatedDebts(3_000)
+	f.runUntilIdle()
+	f.postChains(20)
+	var sum int64
+	for amount := range int64(postingCount) {
+		f.postObligation(1, "a", "b", 1+amount)
+		sum += 1 + amount
+		f.runStep()
+		f.settleQueued()
+	}
+	f.expectCleared(2 * sum)
+	if actual, expected := len(f.settled), postingCount/postingsPerWindow; actual > expected+1 {
+		t.Errorf("cycle_count=%d, expected at most %d", actual, expected+1)
+	}
+}
+
 func TestWindowKeepsChainFromBeingSlicedAgainstBacklog(t *testing.T) {
 	f := newWindowFixture(t)
 	f.postFunded(1, "b", "a", 7)

@@ -75,8 +75,5 @@ func (f *Finder) setBlocked(participant int32, blocked graph.LedgerSet) (previou
 
 // getBlocked returns the ledgers on which participant may neither pay nor be paid.
 func (f *Finder) getBlocked(participant int32) graph.LedgerSet {
-	if f.graph.IsConstrained(participant) {
-		return f.graph.GetConstraints(participant).Blocked
-	}
-	return 0
+	return f.graph.GetBlocked(participant)
 }

@@ -12,11 +12,31 @@ import (
 
 // The ledgers refuse any leg that two workers have both planned. Run it with -race.
 func TestConcurrentWorkersPlanNothingTwice(t *testing.T) {
-	t.Run("searches", func(t *testing.T) { checkConcurrentWorkers(t, 0) })
-	t.Run("sweeps", func(t *testing.T) { checkConcurrentWorkers(t, 8) })
+	t.Run("searches", func(t *testing.T) { checkConcurrentWorkers(t, 0, true) })
+	t.Run("sweeps", func(t *testing.T) { checkConcurrentWorkers(t, 8, true) })
+	t.Run("searches with mandates only", func(t *testing.T) { checkConcurrentWorkers(t, 0, false) })
+	t.Run("sweeps with mandates only", func(t *testing.T) { checkConcurrentWorkers(t, 8, false) })
 }
 
-func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
+func TestConcurrentWorkersKeepTheInFlightLimit(t *testing.T) {
+	config := newConfig()
+	config.WorkerCount, config.MaxInFlight = 8, 100
+	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
+	for range 20 {
+		// No two participants owe each other, so every cycle needs a search.
+		for range 100 {
+			debtor := random.IntN(60)
+			creditor := (debtor + 1 + random.IntN(29)) % 60
+			f.postFunded(1+random.Uint32N(3), fmt.Sprint(debtor), fmt.Sprint(creditor), 1+random.Int64N(1e6))
+		}
+		f.runStep()
+	}
+	if len(f.queued) != config.MaxInFlight {
+		t.Errorf("in_flight_count=%d, expected %d", len(f.queued), config.MaxInFlight)
+	}
+}
+
+func checkConcurrentWorkers(t *testing.T, hubDegree int32, hasSelfLocking bool) {
 	const participantCount, hubCount = 1500, 10
 	config := newConfig()
 	config.WorkerCount, config.MaxInFlight = 8, 100_000
@@ -33,7 +53,9 @@ func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
 		}
 	}
 	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "p0", EscrowCap: new(int64(50))})
-	f.setSelfLocking("p1", true)
+	if hasSelfLocking {
+		f.setSelfLocking("p1", true)
+	}
 	f.approveLock = func(*pb.CycleSubmission) bool { return true }
 	for range 40 {
 		for range 300 {

@@ -71,10 +71,9 @@ func (a *adjacency) resizeArcs(owner int32, length int) {
 		copy(line.neighbors[:], a.neighbors.Get(lists.neighbors))
 		a.neighbors.Resize(&lists.neighbors, 0)
 	}
-	line.length = int32(length)
-	wordIndex, shift := getBitPosition(owner)
-	a.traits[wordIndex] &^= traitHasArcs << shift
-	if length > 0 {
-		a.traits[wordIndex] |= traitHasArcs << shift
+	// A needless write would remove the word from every worker's cache.
+	if wordIndex, shift := getBitPosition(owner); (length > 0) != (line.length > 0) {
+		a.traits[wordIndex] ^= traitHasArcs << shift
 	}
+	line.length = int32(length)
 }

@@ -97,7 +97,7 @@ type Graph struct {
 	// constraints holds Unfunded and Blocked for each participant.
 	constraints [][2]uint64
 	// blockedCount counts the participants with a blocked ledger.
-	blockedCount int
+	blockedCount atomic.Int32
 	// usedLedgers holds every ledger that an arc has had.
 	usedLedgers graph.LedgerSet
 	// emptied holds the pairs of each partition that wait for RemoveEmptyPairs, which joins them in removed.
@@ -132,6 +132,14 @@ func (g *Graph) GetConstraints(participant int32) Constraints {
 	}
 }
 
+// GetBlocked returns the ledgers on which participant may neither pay nor be paid.
+func (g *Graph) GetBlocked(participant int32) graph.LedgerSet {
+	if g.blockedCount.Load() == 0 || !g.IsConstrained(participant) {
+		return 0
+	}
+	return g.GetConstraints(participant).Blocked
+}
+
 // IsConstrained reports whether participant has an unfunded or a blocked ledger.
 func (g *Graph) IsConstrained(participant int32) bool {
 	return g.getTraits(Forward, participant)&traitIsConstrained != 0
@@ -146,9 +154,9 @@ func (g *Graph) getTraits(direction Direction, participant int32) uint64 {
 // SetConstraints replaces the constraints of participant.
 func (g *Graph) SetConstraints(participant int32, constraints Constraints) {
 	if wasBlocked := g.GetConstraints(participant).Blocked != 0; wasBlocked && constraints.Blocked == 0 {
-		g.blockedCount--
+		g.blockedCount.Add(-1)
 	} else if !wasBlocked && constraints.Blocked != 0 {
-		g.blockedCount++
+		g.blockedCount.Add(1)
 	}
 	atomic.StoreUint64(&g.constraints[participant][0], uint64(constraints.Unfunded))
 	atomic.StoreUint64(&g.constraints[participant][1], uint64(constraints.Blocked))

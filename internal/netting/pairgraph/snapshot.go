@@ -82,7 +82,7 @@ func (g *Graph) CopySnapshotPart(target *Snapshot, partIndex int, ledgers graph.
 		usable := ledgers &^ target.Constraints[debtor.participant].Blocked
 		for position, creditor := range arcs.getNeighbors(debtor.participant) {
 			traits, copied := g.getTraits(Forward, creditor), usable&graph.LedgerSet(arcLedgers[position])
-			if g.blockedCount > 0 {
+			if g.blockedCount.Load() > 0 {
 				copied &^= graph.LedgerSet(g.constraints[creditor][1])
 			}
 			if traits&traitHasArcs != 0 && copied != 0 && creditor != debtor.participant {
