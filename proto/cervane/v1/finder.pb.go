@@ -119,7 +119,9 @@ func (OpenCause) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetFinderStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For GetCandidacy: the caller has a backlog, so the answer has a busy_share, and takes 100 ms.
+	MeasuresSpeed bool `protobuf:"varint,1,opt,name=measures_speed,json=measuresSpeed,proto3" json:"measures_speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *GetFinderStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetFinderStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetFinderStatusRequest) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetFinderStatusRequest) GetMeasuresSpeed() bool {
+	if x != nil {
+		return x.MeasuresSpeed
+	}
+	return false
 }
 
 type FinderStatus struct {
@@ -1081,8 +1090,9 @@ var File_cervane_v1_finder_proto protoreflect.FileDescriptor
 const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/finder.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/replica.proto\"\x18\n" +
-	"\x16GetFinderStatusRequest\"\x98\x05\n" +
+	"cervane.v1\x1a\x18cervane/v1/replica.proto\"?\n" +
+	"\x16GetFinderStatusRequest\x12%\n" +
+	"\x0emeasures_speed\x18\x01 \x01(\bR\rmeasuresSpeed\"\x98\x05\n" +
 	"\fFinderStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\bR\x04idle\x128\n" +

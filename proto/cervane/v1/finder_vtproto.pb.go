@@ -48,6 +48,16 @@ func (m *GetFinderStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuresSpeed {
+		i--
+		if m.MeasuresSpeed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -831,6 +841,9 @@ func (m *GetFinderStatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.MeasuresSpeed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1192,6 +1205,26 @@ func (m *GetFinderStatusRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetFinderStatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuresSpeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuresSpeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2404,7 +2404,8 @@ type Candidacy struct {
 	ReachedCount uint32 `protobuf:"varint,4,opt,name=reached_count,json=reachedCount,proto3" json:"reached_count,omitempty"`
 	// The time for which inputs have waited in its queue in that second, and still wait.
 	BacklogNs int64 `protobuf:"varint,5,opt,name=backlog_ns,json=backlogNs,proto3" json:"backlog_ns,omitempty"`
-	// The share of that second that it spent on the work that every node of its role performs.
+	// The share of that second that it spent on the work that every node of its role performs. For a finder, the
+	// share of a second that a fixed amount of work would take, or 0 if it was not measured.
 	BusyShare float32 `protobuf:"fixed32,6,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
 	// The rounds for which the holder of the role must be overloaded before this node takes the role, or 0 if it cannot.
 	TakeoverRoundCount uint32 `protobuf:"varint,7,opt,name=takeover_round_count,json=takeoverRoundCount,proto3" json:"takeover_round_count,omitempty"`
