@@ -57,7 +57,7 @@ func (l *Ledger) startNewLeg(command *preparedCommand) {
 	if l.defersDebts {
 		return
 	}
-	l.prefetching.debts.StartLeg(l.debts.GetPartition(parties[debts.SideDebtor]), parties, command.allocations)
+	l.prefetching.debts.StartLeg(l.debts.GetPartition(parties[debts.SideDebtor]), parties, command.allocations, command.Terms.Amount)
 }
 
 // startSwap begins the chain from a hashlock to everything that the end of its legs changes.
@@ -165,7 +165,9 @@ func (l *Ledger) startWrites(chunk *preparedChunk, first, end int) {
 		}
 		return
 	}
-	compact.PrefetchRange(&l.prefetcher, chunk.writes, end+compact.PipelineGroupSize, end+2*compact.PipelineGroupSize)
+	if l.pool != nil {
+		compact.PrefetchRange(&l.prefetcher, chunk.writes, end+compact.PipelineGroupSize, end+2*compact.PipelineGroupSize)
+	}
 	s := &l.prefetching
 	s.postKeys = s.postKeys[:0]
 	for index := first; index < end; index++ {

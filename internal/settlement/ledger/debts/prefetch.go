@@ -14,15 +14,25 @@ type Pipeline struct {
 	pairSlots, pairs, treeNodes []treeDescent
 	// idSlots has the hashes of obligations, and obligations their indexes.
 	idSlots, obligations []debtItem
+	// subtrees has the indexes of obligations whose descendants are needed too.
+	subtrees []debtItem
+	// newPairs has the parties whose lists of pairs are loading.
+	newPairs []treeDescent
 }
+
+// maxSubtreeCount bounds the work of one step.
+const maxSubtreeCount = 128
 
 // treeDescent leads to the oldest or the newest nettable obligation of a pair.
 type treeDescent struct {
 	debts   *Partition
 	parties [SideCount]int32
-	index   int32
+	// parent is the node that precedes index in a tree, or compact.None.
+	index, parent int32
 	// side is childOlder, childNewer or noDescent.
 	side int32
+	// amount is that of a pair leg, or else 0.
+	amount int64
 }
 
 type debtItem struct {
@@ -32,7 +42,7 @@ type debtItem struct {
 
 func addDescent(list *[]treeDescent, partition *Partition, index, side int32) *treeDescent {
 	added := compact.ExtendList(list)
-	added.debts, added.index, added.side = partition, index, side
+	added.debts, added.index, added.side, added.amount = partition, index, side, 0
 	return added
 }
 
@@ -50,11 +60,14 @@ func (p *Pipeline) AdvanceChains() {
 		compact.PrefetchEnds(p.Prefetcher, t.texts.Get(t.records.Get(int32(item.value)).text))
 	}
 	p.obligations = p.obligations[:0]
+	if len(p.subtrees) > 0 {
+		p.advanceSubtrees()
+	}
 	for _, item := range p.idSlots {
 		p.startObligation(item.debts, item.debts.obligations.index.FindFirst(item.value))
 	}
 	p.idSlots = p.idSlots[:0]
-	if len(p.treeNodes)+len(p.pairs)+len(p.pairSlots) > 0 {
+	if len(p.treeNodes)+len(p.pairs)+len(p.newPairs)+len(p.pairSlots) > 0 {
 		p.advanceTreeNodes()
 		p.advancePairs()
 	}
@@ -63,7 +76,7 @@ func (p *Pipeline) AdvanceChains() {
 // ClearLists ends a run, because a chain through freed records may not end.
 func (p *Pipeline) ClearLists() {
 	p.pairSlots, p.pairs, p.treeNodes = p.pairSlots[:0], p.pairs[:0], p.treeNodes[:0]
-	p.idSlots, p.obligations = p.idSlots[:0], p.obligations[:0]
+	p.newPairs, p.idSlots, p.obligations, p.subtrees = p.newPairs[:0], p.idSlots[:0], p.obligations[:0], p.subtrees[:0]
 }
 
 // prefetchNode loads the links of an obligation, which may be compact.None.
@@ -81,6 +94,35 @@ func (p *Pipeline) startObligation(partition *Partition, index int32) {
 	}
 }
 
+// isMostlyPaid reports whether a pair leg of amount leaves so few nettable obligations of owner that all are worth loading.
+func isMostlyPaid(owner *Pair, amount int64) bool {
+	const smallTreeCount = 3
+	return owner.windowEnd == compact.None && (owner.windowCount <= smallTreeCount || amount >= owner.GetNettableAmount()/2)
+}
+
+// startSubtree is startObligation for every obligation of a tree, one level in each step.
+func (p *Pipeline) startSubtree(partition *Partition, root int32) {
+	if root != compact.None {
+		compact.PrefetchBounds(p.Prefetcher, partition.obligations.records.Get(root))
+		p.subtrees = append(p.subtrees, debtItem{partition, uint64(root)})
+	}
+}
+
+func (p *Pipeline) advanceSubtrees() {
+	count := len(p.subtrees)
+	for _, item := range p.subtrees {
+		t := &item.debts.obligations
+		node := t.records.Get(int32(item.value))
+		compact.PrefetchEnds(p.Prefetcher, t.texts.Get(node.text))
+		// The links of a freed record are zero, and those of a tree that has changed meanwhile may form a cycle.
+		if node.sequence != 0 && len(p.subtrees) < maxSubtreeCount {
+			p.startSubtree(item.debts, node.children[childOlder])
+			p.startSubtree(item.debts, node.children[childNewer])
+		}
+	}
+	p.subtrees = p.subtrees[:copy(p.subtrees, p.subtrees[count:])]
+}
+
 func (d *Partition) prefetchPair(prefetcher *compact.Prefetcher, index int32) {
 	if index != compact.None {
 		compact.Prefetch(prefetcher, d.pairs.records.Get(index))
@@ -88,14 +130,15 @@ func (d *Partition) prefetchPair(prefetcher *compact.Prefetcher, index int32) {
 }
 
 // startParties begins the chain from two accounts to one end of their pair's nettable tree.
-func (p *Pipeline) startParties(partition *Partition, parties [SideCount]int32, side int32) {
+func (p *Pipeline) startParties(partition *Partition, parties [SideCount]int32, side int32, amount int64) {
 	partition.pairs.index.Prefetch(p.Prefetcher, HashPair(parties))
-	addDescent(&p.pairSlots, partition, compact.None, side).parties = parties
+	added := addDescent(&p.pairSlots, partition, compact.None, side)
+	added.parties, added.amount = parties, amount
 }
 
-func (p *Pipeline) startPair(partition *Partition, index, side int32) {
+func (p *Pipeline) startPair(partition *Partition, index, side int32, amount int64) {
 	partition.prefetchPair(p.Prefetcher, index)
-	addDescent(&p.pairs, partition, index, side)
+	addDescent(&p.pairs, partition, index, side).amount = amount
 }
 
 // StartNewDebt loads what a new obligation between two accounts is linked to.
@@ -103,7 +146,7 @@ func (p *Pipeline) StartNewDebt(partition *Partition, parties [SideCount]int32, 
 	p.PrefetchString(id)
 	partition.obligations.index.Prefetch(p.Prefetcher, CombineIDHash(parties[SideDebtor], idHash))
 	compact.Prefetch(p.Prefetcher, partition.getDebtor(parties[SideDebtor]))
-	p.startParties(partition, parties, childNewer)
+	p.startParties(partition, parties, childNewer, 0)
 }
 
 // startID begins the chain from the result of hashObligation to the obligation's text.
@@ -113,18 +156,18 @@ func (p *Pipeline) startID(partition *Partition, hash uint64) {
 }
 
 // StartLeg loads the debts that a new leg pays: those of named or, without any, the oldest of its pair.
-func (p *Pipeline) StartLeg(partition *Partition, parties [SideCount]int32, named []NamedAllocation) {
+func (p *Pipeline) StartLeg(partition *Partition, parties [SideCount]int32, named []NamedAllocation, amount int64) {
 	side := int32(childOlder)
 	for position := range named {
 		p.startID(partition, CombineIDHash(parties[SideDebtor], named[position].IDHash))
 		side = noDescent
 	}
-	p.startParties(partition, parties, side)
+	p.startParties(partition, parties, side, amount)
 }
 
 // StartMove loads what MoveParts changes.
 func (p *Pipeline) StartMove(partition *Partition, pairIndex int32, parts Parts) {
-	p.startPair(partition, pairIndex, noDescent)
+	p.startPair(partition, pairIndex, noDescent, 0)
 	for index := range parts.ListParts() {
 		p.startObligation(partition, index)
 	}
@@ -145,7 +188,7 @@ func (p *Pipeline) startOperations(partition *Partition, batch *Batch, first, en
 		case operation.partsStart < operation.partsEnd:
 			p.StartMove(partition, operation.pair, batch.parts[operation.partsStart:operation.partsEnd])
 		default:
-			p.startPair(partition, operation.pair, childOlder)
+			p.startPair(partition, operation.pair, childOlder, int64(operation.value))
 		}
 	}
 }
@@ -161,21 +204,31 @@ func (p *Pipeline) advancePairs() {
 			if owner.windowEnd != compact.None {
 				compact.PrefetchBounds(p.Prefetcher, partition.obligations.records.Get(owner.windowEnd))
 			}
-			p.prefetchNode(partition, owner.nettableRoot)
-			addDescent(&p.treeNodes, partition, owner.nettableRoot, descent.side)
+			if descent.side == childOlder && isMostlyPaid(owner, descent.amount) {
+				p.startSubtree(partition, owner.nettableRoot)
+			} else {
+				p.prefetchNode(partition, owner.nettableRoot)
+				addDescent(&p.treeNodes, partition, owner.nettableRoot, descent.side).parent = compact.None
+			}
 		}
 	}
 	p.pairs = p.pairs[:0]
+	for index := range p.newPairs {
+		// A new pair is linked to the first of each list.
+		descent := &p.newPairs[index]
+		for side, number := range descent.parties {
+			descent.debts.prefetchPair(p.Prefetcher, descent.debts.getPairList(number, side).getFirst())
+		}
+	}
+	p.newPairs = p.newPairs[:0]
 	for index := range p.pairSlots {
 		descent := &p.pairSlots[index]
 		partition := descent.debts
 		if found := partition.pairs.index.FindFirst(HashPair(descent.parties)); found != compact.None {
-			p.startPair(partition, found, descent.side)
+			p.startPair(partition, found, descent.side, descent.amount)
 		} else if descent.side == childNewer {
-			// A new pair is linked to the first of each list.
-			for side, number := range descent.parties {
-				partition.prefetchPair(p.Prefetcher, partition.getPairList(number, side).getFirst())
-			}
+			compact.Prefetch(p.Prefetcher, partition.getPairList(descent.parties[SideCreditor], SideCreditor))
+			addDescent(&p.newPairs, partition, compact.None, noDescent).parties = descent.parties
 		}
 	}
 	p.pairSlots = p.pairSlots[:0]
@@ -189,11 +242,16 @@ func (p *Pipeline) advanceTreeNodes() {
 		node := partition.obligations.records.Get(descents[index].index)
 		if child := node.children[side]; child != compact.None {
 			p.prefetchNode(partition, child)
-			addDescent(&p.treeNodes, partition, child, side)
+			parent := descents[index].index
+			addDescent(&p.treeNodes, partition, child, side).parent = parent
 		} else if side == childOlder {
 			p.startObligation(partition, descents[index].index)
-			// Once the oldest is reserved, its newer child replaces it, and is often paid too.
-			p.startObligation(partition, node.children[childNewer])
+			// The next oldest is often paid too.
+			if next := node.children[childNewer]; next != compact.None {
+				p.startObligation(partition, next)
+			} else {
+				p.startObligation(partition, descents[index].parent)
+			}
 		}
 	}
 }
