@@ -15,6 +15,7 @@ But the syncs are its cost. At 420,000 postings/s it made 290 a second and used 
 | A minimum interval between syncs | Not built. A shard has no commit delay, so each of its commits would wait. |
 | Direct I/O | Not built. It saves at most 0.04 cores, and rewrites the last block of confirmed records. |
 | Reused segments, whose syncs change no metadata | Not built. Records have no salt, so release 0.5.0 would read stale ones. |
+| Evicting synced pages, so that the next writes reuse them | Undone. `BenchmarkAppend` took 1.28, 1.15 and 1.25 s in the kernel, against 1.24, 1.24 and 1.26. |
 | The leader says how long its entry can wait (chosen) | A quarter of the commit delay beyond 20 ms, and at most 25 ms. Another group's sync usually comes first. Shards and the fastest ledger never wait. |
 
 Records are also encoded straight into the write buffer now, which was not timed alone.
@@ -31,3 +32,5 @@ Records are also encoded straight into the write buffer now, which was not timed
 | The same on a tmpfs | 393 and 608; 377 and 589; 377 and 578 | 404 and 625; 377 and 577; 378 and 583 |
 
 In one run of each version on the disk, other work made a sync take two to three times as long.
+
+In the main job the gain is mostly the device's: one run at 500,000 postings/s made 133 syncs a second, and its archive still used 0.28 cores. A third of that is the kernel's copy into new pages, and a tenth SHA-256.

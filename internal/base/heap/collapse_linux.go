@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// A heap of less than minCollapsedHeapBytes is mostly garbage, whose pages the runtime soon splits again.
+	minCollapsedHeapBytes = 256 << 20
 	// One step examines up to maxScannedPageCount ordinary pages in maxScannedRegionCount regions, and copies up to
 	// maxCollapsedBytes of them.
 	maxScannedPageCount   = 16 << 10
@@ -57,14 +59,15 @@ func NewCollapser() *Collapser {
 	return &Collapser{regions: make([]pageRegion, maxScannedRegionCount)}
 }
 
-// getHeapBounds includes the arenas that the runtime has added after the advised range.
+// getHeapBounds returns a range of the live heap's size. The runtime allocates from the lowest address and releases from the
+// highest, so lasting objects gather there.
 func getHeapBounds() (start, end uint64) {
-	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	metrics.Read(mapped)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
 	heapRange.Lock()
 	defer heapRange.Unlock()
 	start = roundDownToHugePage(uint64(heapRange.address))
-	return start, start + roundDownToHugePage(mapped[0].Value.Uint64())
+	return start, start + roundDownToHugePage(live[0].Value.Uint64())
 }
 
 func roundDownToHugePage(address uint64) uint64 { return address &^ (hugePageBytes - 1) }
@@ -76,7 +79,10 @@ func (c *Collapser) CollapseNextRanges() error {
 		c.skippedCount--
 		return nil
 	}
-	return c.collapseWithin(getHeapBounds())
+	if start, end := getHeapBounds(); end-start >= minCollapsedHeapBytes {
+		return c.collapseWithin(start, end)
+	}
+	return nil
 }
 
 func (c *Collapser) collapseWithin(start, end uint64) error {

@@ -29,10 +29,6 @@ const (
 	peakDecay = 0.96
 	// minBaseBytes is Go's minimum heap size, which it also scales by the percentage.
 	minBaseBytes = 4 << 20
-	// A larger heap has gaps between its arrays, and so extends far beyond its target size.
-	maxCompactHeapBytes = 64 << 20
-	// A process that allocates less than minBusyBytesPerSecond gains too little from a Collapser.
-	minBusyBytesPerSecond = 4 << 20
 )
 
 // LimitGrowth suits a heap with almost no pointers, whose collection costs
@@ -89,11 +85,6 @@ func (p *Pacer) Adjust() {
 		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
-}
-
-// IsHeapLargeAndBusy reports whether a Collapser should take a step, as of the last Adjust.
-func (p *Pacer) IsHeapLargeAndBusy() bool {
-	return p.samples[3].Value.Uint64() > maxCompactHeapBytes && p.peakBytesPerSecond >= minBusyBytesPerSecond
 }
 
 // computeGrowthPercent allows a busy process at least one byte of growth for each byte that a collection

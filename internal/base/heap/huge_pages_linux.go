@@ -19,6 +19,8 @@ const (
 	memoryPerAdvisedByte = 4
 	strictOvercommitMode = "2\n"
 	hugePageBytes        = 2 << 20
+	// A larger heap has gaps between its arrays, and so extends far beyond its target size.
+	maxCompactHeapBytes = 64 << 20
 )
 
 // heapRange is the address range of the last RequestHugePages. Its first advisedBytes may have huge pages.

@@ -48,6 +48,7 @@ type Scaler struct {
 	requiredAt time.Time
 	sampledAt  time.Time
 	cpuTime    time.Duration
+	busyCores  float64
 }
 
 // NewScaler limits the process to maxCount threads, or to the available cores if
@@ -67,10 +68,11 @@ func NewScaler(maxCount int) *Scaler {
 }
 
 // Adjust samples the CPU usage since the previous call, and sets GOMAXPROCS. The caller's timer expired at dueAt.
-func (s *Scaler) Adjust(dueAt time.Time) {
+func (s *Scaler) Adjust(dueAt time.Time) (busyCores float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	runtime.GOMAXPROCS(s.computeCount(time.Now(), GetCPUTime(), time.Since(dueAt)))
+	return s.busyCores
 }
 
 // AddAllThreads prepares for a sudden load, which Adjust would follow only over several samples.
@@ -83,7 +85,7 @@ func (s *Scaler) AddAllThreads() {
 
 func (s *Scaler) computeCount(now time.Time, cpuTime, lateness time.Duration) int {
 	busyCores := float64(cpuTime-s.cpuTime) / float64(max(now.Sub(s.sampledAt), 1))
-	s.sampledAt, s.cpuTime = now, cpuTime
+	s.sampledAt, s.cpuTime, s.busyCores = now, cpuTime, busyCores
 	factor := float64(threadsPerBusyCore)
 	if lateness >= starvedLateness && busyCores >= minStarvedCores {
 		factor = starvedThreadsPerBusyCore

@@ -14,6 +14,9 @@ import (
 // tuningInterval bounds the delay with which a node adds threads for a rising load.
 const tuningInterval = wait.SharedPeriod
 
+// minCollapsingCores is the load from which huge pages soon save more CPU time than their restoration takes.
+const minCollapsingCores = 0.5
+
 var requestHugePagesOnce = sync.OnceFunc(heap.RequestHugePages)
 
 // startRuntimeTuning adapts the thread count and the collector to the load. It
@@ -40,10 +43,10 @@ func (e *Environment) startRuntimeTuning() {
 			if !wait.SleepUnlessDone(ctx, time.Until(dueAt)) {
 				return nil
 			}
-			e.threadScaler.Adjust(dueAt)
-			if pacer.Adjust(); pacer.IsHeapLargeAndBusy() {
+			if e.threadScaler.Adjust(dueAt) >= minCollapsingCores {
 				wait.NotifyWaiter(collapseDue)
 			}
+			pacer.Adjust()
 		}
 	})
 }
