@@ -27,16 +27,18 @@ type closedLedger struct {
 
 // dayVerifier checks consecutive days. Its sums are of seeded hashes times amounts, modulo 2^64.
 type dayVerifier struct {
-	source   archive.Source
-	seed     maphash.Seed
-	previous map[uint32]*closedLedger
+	source archive.Source
+	// readCount is that of visitBlocks.
+	readCount int
+	seed      maphash.Seed
+	previous  map[uint32]*closedLedger
 	// cycleSums is keyed by the hash of a cycle ID. A sum is 0 if each participant has received what it has paid.
 	cycleSums map[uint64]uint64
 	report    audit.DayReport
 }
 
-func newDayVerifier(source archive.Source) *dayVerifier {
-	return &dayVerifier{source: source, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
+func newDayVerifier(source archive.Source, readCount int) *dayVerifier {
+	return &dayVerifier{source: source, readCount: readCount, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
 }
 
 // ledgerDay accumulates one ledger's day.
@@ -68,7 +70,7 @@ type ledgerDay struct {
 //   - The index's totals are those of the entries and the unpaid debts.
 //   - After a paying close, no debtor has both a closing balance and an unpaid debt that the close could have paid.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
-	v := newDayVerifier(source)
+	v := newDayVerifier(source, 1)
 	for _, date := range dates {
 		if err := v.verifyDay(ctx, date); err != nil {
 			return v.report, fmt.Errorf("date=%s: %w", date, err)
@@ -124,11 +126,7 @@ func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) er
 		return fmt.Errorf("it follows date=%q with sha256=%x, expected date=%s with sha256=%x",
 			index.PreviousDate, index.PreviousSha256, previous.index.Date, previous.index.SHA256)
 	}
-	for _, block := range index.FindBlocks("") {
-		parts, err := v.source.ReadBlock(ctx, block, "")
-		if err != nil {
-			return err
-		}
+	err := visitBlocks(ctx, v.source, index, v.readCount, func(block archive.Block, parts []*pb.AccountStatement) error {
 		// A member's statement is found through these two names.
 		if entry := block.GetEntry(); len(parts) == 0 || parts[0].Participant != entry.FirstParticipant ||
 			parts[len(parts)-1].Participant != entry.LastParticipant {
@@ -140,6 +138,10 @@ func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) er
 				return fmt.Errorf("participant=%q: %w", part.Participant, err)
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	v.previous[index.Ledger] = &day.closedLedger
 	v.report.AccountCount += uint64(len(day.balances))

@@ -38,10 +38,11 @@ func (s *paymentSum) addPayment(seed maphash.Seed, paid payment, amount int64) {
 // AuditDays runs VerifyDays on closedDays, which are consecutive. It also checks that the statements hold exactly the
 // payments of the ledgers' events, and the right unpaid amount of each debt that those events post, for each day whose
 // events are retained and start at sinceMS or later. The last of several days is compared whatever sinceMS is.
+// It calls source concurrently.
 func AuditDays(
 	ctx context.Context, source archive.Source, events EventSource, closedDays []*pb.BusinessDay, sinceMS int64,
 ) (audit.DayReport, error) {
-	v := newDayVerifier(source)
+	v := newDayVerifier(source, verifyReadCount)
 	var previous *pb.BusinessDay
 	for index, day := range closedDays {
 		if previous != nil && index == len(closedDays)-1 {

@@ -78,11 +78,7 @@ func (t *unpaidTracker) compareUnpaid(ctx context.Context, source archive.Source
 		return fmt.Errorf("ledger=%d: a debt that was posted at cursor=%d has unpaid=%d in the statements, "+
 			"and %d by the events", index.Ledger, debt.postedCursor, listedAmount, expected)
 	}
-	for _, block := range index.FindBlocks("") {
-		parts, err := source.ReadBlock(ctx, block, "")
-		if err != nil {
-			return err
-		}
+	err := visitBlocks(ctx, source, index, compareReadCount, func(_ archive.Block, parts []*pb.AccountStatement) error {
 		for _, part := range parts {
 			for _, listed := range part.Unpaid {
 				key := t.hashDebt(listed.Debtor, listed.ObligationId)
@@ -94,6 +90,10 @@ func (t *unpaidTracker) compareUnpaid(ctx context.Context, source archive.Source
 				}
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	for _, debt := range t.debts {
 		if err := checkDebt(debt, 0); err != nil {
