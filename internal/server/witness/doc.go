@@ -7,9 +7,9 @@
 //
 // When a majority is fenced, each replica asks every other node, and waits up to 2 s for silent ones. A ledger waits up
 // to a minute for the other ledgers to load their state, and a rebooted majority waits for its log archive without a
-// timeout. After the group has resumed, its replicas keep asking the
-// silent witnesses. If one knows a commit that the group lacks, the replicas exit, and are fenced from their next start
-// on. A restored group ignores witnesses and voting records once.
+// timeout. After the group has resumed, its replicas keep asking the silent witnesses. If one knows a commit that the
+// group lacks, the replicas exit, and are fenced from their next start on. A restored group ignores witnesses and voting
+// records once.
 //
 // An accepted loss starts a loss epoch, which supersedes all earlier evidence. The epoch is the time in seconds since
 // 1970, and at least one more than the highest known epoch. The Raft term becomes the epoch times 1,000,000, so that it
