@@ -6,20 +6,21 @@ The [known issues](../README.md#known-issues) describe what is open, and [the ta
 
 | Subject | State | Entries |
 |---|---|---|
-| Backups and the log archive | Fixed, except that `backup status` misses a damaged object, and a moved day has one copy | [backup](bugs/backup/README.md) |
+| Backups and the log archive | Fixed, except that a moved day has one copy | [backup](bugs/backup/README.md) |
 | Accepted losses and restores | The split cycles are fixed. A repeated payment can need its debt's later raise first | [recovery](bugs/recovery/README.md) |
 | Drains, repairs and upgrades | Fixed. An orderly reboot was tested only with a mock of `systemctl` | [machines](bugs/machines/README.md) |
 | The close and the order of debts | Fixed | [close](bugs/close/README.md) |
-| Moves and trades | Fixed, except that a trade reads `SETTLED` early while its second ledger is down | [moves](bugs/moves/README.md) |
-| Guards, approvals and tokens | Fixed, except for simultaneous bindings, and balances in an answer to an `admin` token | [guards](bugs/guards/README.md), [tokens](bugs/tokens/README.md) |
+| Moves and trades | Fixed | [moves](bugs/moves/README.md) |
+| Guards, approvals and tokens | Fixed, except that two clusters can bind one unused vault | [guards](bugs/guards/README.md), [tokens](bugs/tokens/README.md) |
 | Backlogs and costly members | Fixed. Memory, disks and bursts of millions of debts were not reached | [admission](decisions/admission-by-capacity.md), [shares](decisions/fair-share-of-a-ledger.md) |
 | The vault and imports | Fixed, except for damage that leaves no mark, and IDs that became dates | [vault](bugs/vault/README.md), [imports](bugs/imports/README.md) |
 | Events, SDKs and the console | Fixed | [clients](bugs/clients/README.md), [console](bugs/console/README.md) |
 
 ## Cost
 
-No figure comes from a quiet machine. On a shared one, `tiered-peak` and `scarce` were unchanged, `bursts` was slower in all nine pairs (2-6% at the p99 in the last two), and the p99 of trades
-rose from 0.79 to 1.03 s. An import of 200,000 numeric IDs took 3.8-6.0 s instead of 1.0-1.5 s, and every ID is now looked up.
+No figure comes from a quiet machine. On a shared one, `tiered-peak` and `scarce` were unchanged, `bursts` was slower in all nine pairs (2-6% at the p99 in the last two).
+The p99 of trades rose from 0.79 to 1.03 s with their first fix, and was 0.82 s in two of three runs of [the final one](bugs/moves/trade-settled-before-second-leg.md).
+An import of 200,000 numeric IDs takes 2.8-3.3 s on three cores instead of 1.3 s, because [every ID is now looked up](decisions/id-spellings.md#the-time-of-the-look-ups).
 
 ## Known before
 
@@ -33,27 +34,27 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 4 | fixed | A shard's followers witness what their leader has heard |
 | 5 | partly fixed | A rebooted gateway no longer vouches alone; a partition from every witness remains |
 | 6 | fixed | Consecutive lost legs are completed |
-| 7 | fixed | With `complete-legs --submission` |
+| 7 | partly fixed | Only if the operator has the client's submission, for `complete-legs --submission` |
 | 8 | stated limit | Impossible; has a test |
 | 9 | partly fixed | No resume with split cycles, payouts can be recorded; what only the lost groups knew stays lost |
 | 10 | not reached | New row and test |
 | 11 | partly fixed | As K2, whose row it shares |
 | 12 | partly fixed | `cluster backup` includes moved days; one copy until then |
 | 13 | partly fixed | A boot waits two minutes for NTP before it adopts a gap of an hour; a wrong source is still adopted |
-| 14 | partly fixed | Its three cases are refused; damage without a mark is not |
+| 14 | partly fixed | Its three cases are refused, also by `net` and `replay`; damage without a mark is not |
 | 15 | fixed | The ledger resolves leading zeros; other respellings have a row |
 | 16 | fixed | The first close after a loss needs all three groups |
 | 17 | not reached | Considered; the proposed fix was judged too costly |
 | 18 | not reached | Listed again, with a test |
 | 19 | fixed | The reuse waits for its shard; so does a true repetition, which has a row |
 | 20 | stated limit | Impossible; has a test |
-| 21 | not reached | Row moved out of the impossibilities |
+| 21 | partly fixed | A token's expiry during the call; not a revocation or a lasting overload |
 | 22 | not fixed | No new attempt; the only rule left refuses every client without a cluster ID |
 | 23 | partly fixed | No jump or standstill, and a large step is ignored for an hour; a lasting one is followed by a tenth |
 | 24 | fixed | A paying cut-off waits for open legs |
-| 25 | partly fixed | Half-paid trades are found; provider limits, untimed outcomes, checkpoints and losses are listed |
+| 25 | partly fixed | Half-paid trades and excesses over provider limits are found; untimed outcomes, checkpoints and losses are listed |
 | 26 | fixed | The proposed command has `--due WHEN` |
-| 27 | partly fixed | A lost interval's misspelt deposit and simultaneous bindings remain |
+| 27 | partly fixed | A lost interval's misspelt deposit, and a binding by two clusters, remain |
 | 28 | stated limit | `id_retention`, 64-bit digests |
 | 29 | stated limit | A posted debt can be paid |
 | 30 | stated limit | Approvals are opt-in |

@@ -19,6 +19,7 @@ A spreadsheet changes IDs, and a repeated import then posts or deposits them aga
 
 With `--disable-check id-format`, `009` and `09` can be two debts. The query returned the first, so `9` with the fields of `009` conflicted, counted as distinct, and was posted again. An independent test of the fix found that.
 The query now takes the row's fields, and returns its own spelling, or else one whose debt has those fields, or else the first. `TestQueryPrefersTheSpellingWithEqualFields`.
+A distinct `7` was also refused while `007` awaited an approval, because the check of a post ignored approvals: `TestOperatorsCheckConflictsWithAPendingPost`.
 
 ## The time of the look-ups
 

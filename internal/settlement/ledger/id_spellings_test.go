@@ -79,3 +79,18 @@ func TestQueryPrefersTheSpellingWithEqualFields(t *testing.T) {
 		t.Errorf("resolved_ids=%q, expected %q", actual, expected)
 	}
 }
+
+func TestOperatorsCheckConflictsWithAPendingPost(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	olga, pending := f.asOperator("olga"), &pb.PostCommand{Debtor: "alice", Id: "007", Creditor: "bob", Amount: 50}
+	olga.expectWrite(buildThreshold(10), codeSuccess)
+	olga.expectWrite(pending, codeApprovalPending)
+	posts := []*pb.PostCommand{pending, {Debtor: "alice", Id: "007", Creditor: "bob", Amount: 1}}
+	for _, isByOperator := range []bool{true, false} {
+		results := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: &pb.PostsQuery{Posts: posts, IsByOperator: isByOperator}}}).PostResults
+		if results[0].Error != nil || (results[1].Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT) != isByOperator {
+			t.Errorf("is_by_operator=%t: results=%v, expected a conflict only for an operator's other fields", isByOperator, results)
+		}
+	}
+}

@@ -17,6 +17,10 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
 	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
 	var unopenedIndexes []int
+	var pendingDigests map[[2]string]uint64
+	if query.IsByOperator {
+		pendingDigests = l.listPendingPosts()
+	}
 	for index, message := range query.Posts {
 		post := wire.ConvertPost(message)
 		debtor := l.accounts.FindNumber(post.Debtor)
@@ -26,7 +30,10 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		}
 		unopenedIndexes = append(unopenedIndexes, index)
 		result.PostResults[index] = &pb.LedgerResult{Error: message.Rejection}
-		if message.Rejection == nil {
+		if digest, isPending := pendingDigests[[2]string{post.Debtor, post.ID}]; isPending && digest != computePostDigest(&post) {
+			result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+				"a write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
+		} else if message.Rejection == nil {
 			result.PostResults[index].Error = l.checkNewPost(&post).GetError()
 		}
 		if result.PostResults[index].Error == nil && debtor != compact.None {

@@ -52,14 +52,20 @@ func (l *Ledger) resolveIDs(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	}
 }
 
-// findOpenSpellings returns for each of posts the best spelling of its ID that is open or awaits an approval.
-func (l *Ledger) findOpenSpellings(posts []wire.Post) []usedSpelling {
+// listPendingPosts returns the digest of each post that awaits an approval, by its debtor and ID.
+func (l *Ledger) listPendingPosts() map[[2]string]uint64 {
 	pendingDigests := map[[2]string]uint64{}
 	for _, stored := range l.approvals.IterateItems("") {
 		if post := stored.Command.GetPost(); post != nil {
 			pendingDigests[[2]string{post.Debtor, post.Id}] = computePostDigest(new(wire.ConvertPost(post)))
 		}
 	}
+	return pendingDigests
+}
+
+// findOpenSpellings returns for each of posts the best spelling of its ID that is open or awaits an approval.
+func (l *Ledger) findOpenSpellings(posts []wire.Post) []usedSpelling {
+	pendingDigests := l.listPendingPosts()
 	var lister lookalike.SpellingLister
 	var lookup debts.IDLookup
 	spellings := make([]usedSpelling, len(posts))

@@ -16,3 +16,4 @@ Refusing an empty location altogether was rejected, because a spare without the 
 ## Still open
 
 Until the next `cluster backup`, the location has the only copy of a day: `TestKnownIssueMovedDaySurvivesTheLossOfItsLocation`. Removing that needs a second continuous location.
+Two other ways were considered. A copy on the archive's disk grows without bound, and is lost with each replacement of that machine. Moving a day only after a `cluster backup` has copied it stops the moves of every cluster that takes none, until its disks are full.

@@ -20,4 +20,6 @@ No escrow waits for the confirmation, so an outage of the second ledger delays o
 
 **Cost.** One more command and a share of a query for each swap. Both sides are paid after three commit delays, which is what `bench trades` times. The trade's event follows after a fourth, which a true `SETTLED` on the keeper needs in any design.
 
+`bench trades --rate 200 --duration 10s --participants 2000 --set replica_count=1`, on three cores of a busy machine, in three alternating runs: the serial reveal had a p99 of 1,144, 1,066 and 1,043 ms, and this design 1,109, 822 and 824 ms.
+
 **Tests.** `TestTradeIsSettledOnlyAfterItsSecondLedgerHasPaid`, `TestSettledTradeHasPaidItsSecondSide`.

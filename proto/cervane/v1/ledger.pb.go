@@ -4414,7 +4414,9 @@ type PostsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Posts []*PostCommand         `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
 	// See PostObligationsRequest.
-	ResolvesIds   bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
+	ResolvesIds bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
+	// An operator's post conflicts with another one that awaits an approval.
+	IsByOperator  bool `protobuf:"varint,3,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4459,6 +4461,13 @@ func (x *PostsQuery) GetPosts() []*PostCommand {
 func (x *PostsQuery) GetResolvesIds() bool {
 	if x != nil {
 		return x.ResolvesIds
+	}
+	return false
+}
+
+func (x *PostsQuery) GetIsByOperator() bool {
+	if x != nil {
+		return x.IsByOperator
 	}
 	return false
 }
@@ -7121,11 +7130,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
 	"\x11LedgerStatusQuery\x12?\n" +
 	"\x19after_revocation_sequence\x18F \x01(\x04H\x00R\x17afterRevocationSequence\x88\x01\x01B\x1c\n" +
-	"\x1a_after_revocation_sequence\"^\n" +
+	"\x1a_after_revocation_sequence\"\x84\x01\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
 	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\x12!\n" +
-	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\"H\n" +
+	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\x12$\n" +
+	"\x0eis_by_operator\x18\x03 \x01(\bR\fisByOperator\"H\n" +
 	"\rDepositsQuery\x127\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"O\n" +
 	"\x0eOpenStateQuery\x12\"\n" +

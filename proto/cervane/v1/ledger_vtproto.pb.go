@@ -4428,6 +4428,16 @@ func (m *PostsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsByOperator {
+		i--
+		if m.IsByOperator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ResolvesIds {
 		i--
 		if m.ResolvesIds {
@@ -8669,6 +8679,9 @@ func (m *PostsQuery) SizeVT() (n int) {
 		}
 	}
 	if m.ResolvesIds {
+		n += 2
+	}
+	if m.IsByOperator {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -19618,6 +19631,26 @@ func (m *PostsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResolvesIds = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByOperator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsByOperator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
