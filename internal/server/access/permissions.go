@@ -93,7 +93,8 @@ func (c *Caller) IsOperator() bool { return c.Claims.Scope == auth.ScopeOperator
 func (c *Caller) MayLockLegs() bool { return c.Claims.GetPermissions()&permissionPost != 0 }
 
 // MayRead reports whether a response may show the state that a query would, beyond the effect of the caller's own write.
-func (c *Caller) MayRead() bool { return c.Claims.GetPermissions()&permissionRead != 0 }
+// It is true for a nil caller, which is the server itself.
+func (c *Caller) MayRead() bool { return c == nil || c.Claims.GetPermissions()&permissionRead != 0 }
 
 // AuthorizeMethod runs before the request of a call is read.
 func (c *Caller) AuthorizeMethod(method string) *pb.Error {

@@ -126,7 +126,7 @@ func TestPendingWithdrawalCanAlwaysBeReturned(t *testing.T) {
 	f.requireAccepted(buildWithdrawal("all", 100))
 	f.expectCode(&pb.RetireCommand{}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 	executeQuery := func(query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) { return f.executeQuery(query), nil }
-	if err := swap.CheckUnused("alice", "ledger-1", executeQuery); err == nil {
+	if err := swap.CheckUnused("alice", "ledger-1", true, executeQuery); err == nil {
 		t.Error("CheckUnused = nil, expected the pending withdrawal to prevent a removal")
 	}
 	for rest := swap.Supply - 100; rest > 0; rest -= min(rest, swap.MaxAmount) {

@@ -3,8 +3,9 @@ package swap
 import pb "github.com/cervane/cervane/proto/cervane/v1"
 
 // CheckUnused fails if participant has funds, an open debt in either direction, a trade or a leg on the ledger of executeQuery.
+// Its error names the funds only with showsFunds.
 func CheckUnused(
-	participant, ledgerName string, executeQuery func(*pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error),
+	participant, ledgerName string, showsFunds bool, executeQuery func(*pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error),
 ) *pb.Error {
 	// Debts are read first, because one that is settled between the reads leaves funds.
 	query := &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{Participant: participant}}
@@ -27,8 +28,13 @@ func CheckUnused(
 			"participant=%q has a pending withdrawal on %s, expected none", participant, ledgerName)
 	}
 	for _, account := range result.GetAccounts() {
-		if account.Balance != 0 || account.Escrowed != 0 {
-			// The caller's token may lack the permission to read the amounts.
+		switch {
+		case account.Balance == 0 && account.Escrowed == 0:
+		case showsFunds:
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"participant=%q has balance=%d and escrowed=%d on %s, expected 0",
+				participant, account.Balance, account.Escrowed, ledgerName)
+		default:
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"participant=%q has a balance or an escrow on %s, expected none", participant, ledgerName)
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** `ConfigureParticipant` returned whole accounts, and the command checked the name with queries that need `read`. The refusals of `RemoveMember` and `RetireLedger` named balances too.
 
-**Fix.** Without `read`, the answer has no accounts, and `RetireLedger` does not list the holdings. `RemoveMember` names no amount. `admin` may list the members. Accounts with a zero balance were rejected, because that is a wrong answer.
+**Fix.** Without `read`, the answer has no accounts, and neither refusal names an amount. `admin` may list the members. Accounts with a zero balance were rejected, because that is a wrong answer.
 A token with `funds` still gets the account of its write, as it could find that balance by withdrawals anyway.
 
 **Test.** `TestAdminTokenWithoutReadGetsNoBalance`.

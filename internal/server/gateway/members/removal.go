@@ -175,6 +175,6 @@ func (s *Service) checkUnused(ctx context.Context, participant string) *pb.Error
 		executeQuery := func(query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
 			return ledger.ExecuteQuery(ctx, query)
 		}
-		return swap.CheckUnused(participant, ledger.Name, executeQuery)
+		return swap.CheckUnused(participant, ledger.Name, access.GetCaller(ctx).MayRead(), executeQuery)
 	})...)
 }
