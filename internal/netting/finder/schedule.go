@@ -251,12 +251,19 @@ func (f *Finder) runSearches(tasks []task) {
 func (f *Finder) finishTasks(tasks []task) {
 	schedule := &f.schedule
 	var taskCounts, scanCounts, hubScanCounts [2]int
+	var longCount, longHubScanCount int
 	for index := range tasks {
 		done := &tasks[index]
 		class, _ := done.getClass()
 		taskCounts[class]++
 		scanCounts[class] += done.scanCount
 		hubScanCounts[class] += done.hubScanCount
+		if done.isDeferred || done.isLong {
+			longCount, longHubScanCount = longCount+1, longHubScanCount+done.hubScanCount
+		}
+		if done.isLong && !done.isDeferred {
+			f.sweeps.deferredCount++
+		}
 		switch {
 		case done.outcome == graph.OutcomeFound && !done.isDeferred:
 			f.queueSearch(done.search, done.amount)
@@ -269,8 +276,8 @@ func (f *Finder) finishTasks(tasks []task) {
 			schedule.incomplete = append(schedule.incomplete, done.queuedSearch)
 		}
 	}
-	if taskCounts[1] > 0 {
-		f.sweeps.meanHubScanCount = (7*f.sweeps.meanHubScanCount + hubScanCounts[1]/taskCounts[1]) / 8
+	if longCount > 0 {
+		f.sweeps.meanHubScanCount = (7*f.sweeps.meanHubScanCount + longHubScanCount/longCount) / 8
 	}
 	if taskCounts[0] > 0 {
 		nonHubScanCount := (scanCounts[0] - hubScanCounts[0]) / taskCounts[0]

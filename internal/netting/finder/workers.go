@@ -36,6 +36,8 @@ type task struct {
 	// outcome is graph.OutcomeFound if the search stopped although more cycles may exist.
 	outcome    graph.Outcome
 	isDeferred bool
+	// isLong tells that a search has ended beyond firstScanLimit. It counts as deferred in the estimates for sweeps.
+	isLong bool
 	// share is the capacity that its cycles may use.
 	share                   capacityShare
 	scanCount, hubScanCount int
@@ -188,6 +190,7 @@ func (w *worker) findRoute(current *runningTask) bool {
 		outcome := w.searcher.FindCycle(query)
 		current.hubScanCount += w.searcher.TakeHubScanCount()
 		current.scanCount += w.searcher.ScanCount
+		current.isLong = current.isLong || outcome != graph.OutcomeLimited && w.searcher.ScanCount > firstScanLimit
 		switch outcome {
 		case graph.OutcomeFound:
 			current.route.Path = w.searcher.Path
