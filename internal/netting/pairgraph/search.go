@@ -13,8 +13,11 @@ const (
 	visitCost = 8
 	// prefetchCount is the number of elements whose memory is loaded together.
 	prefetchCount = 32
-	// gatherCount is the number of visits whose arcs are tested together.
-	gatherCount = 64
+	// gatherCount is the number of visits whose arcs are tested together. Meanwhile the lines of
+	// those that follow lookAheadCount visits later are loaded.
+	gatherCount, lookAheadCount = 8, 24
+	// From the level of minUnmeasuredHopCount on, a frontier of over prefetchCount visits is chosen by its length.
+	minUnmeasuredHopCount = swap.MaxHops - 1
 	// HubDegree is the number of neighbors from which a participant is a hub.
 	HubDegree = 64
 )
@@ -167,7 +170,7 @@ func (s *Searcher) growTrees() graph.Outcome {
 			break
 		}
 		// Testing a level costs a fraction of storing it, which only the next level needs.
-		direction, hadWalk := s.chooseDirection(), s.hasWalk
+		direction, hadWalk := s.chooseDirection(hopCount), s.hasWalk
 		outcome := s.testLevel(direction)
 		if outcome != graph.OutcomeFound && s.hasWalk && !hadWalk {
 			if quick := s.enumeratePaths(firstEnumerationLimit); quick != graph.OutcomeLimited {
@@ -196,15 +199,23 @@ func (s *Searcher) growTrees() graph.Outcome {
 }
 
 // chooseDirection returns the direction whose frontier has fewer arcs, so that a hub is expanded only if
-// the other side is as large. It loads a large frontier only if that can change the choice much.
-func (s *Searcher) chooseDirection() Direction {
+// the other side is as large. It measures the other frontier only if that can change the choice much.
+func (s *Searcher) chooseDirection(hopCount int) Direction {
 	direction := Forward
 	if s.trees[Backward].estimateCost() < s.trees[Forward].estimateCost() {
 		direction = Backward
 	}
 	chosen, other := &s.trees[direction], &s.trees[1-direction]
+	if hopCount >= minUnmeasuredHopCount && len(chosen.getFrontier()) > prefetchCount {
+		// Measuring would wait for the cache misses, which the expansion overlaps with its tests.
+		chosen.prefetchLines(&s.graph.arcs[direction], len(chosen.arcEnds), lookAheadCount)
+		return direction
+	}
+	if other.frontierCost == 0 {
+		other.prefetchLines(&s.graph.arcs[1-direction], other.frontierStart, prefetchCount)
+	}
 	chosen.measureFrontier(s.graph.arcs[direction].lines)
-	if len(other.getFrontier()) <= prefetchCount || chosen.frontierCost > 3*other.estimateCost() {
+	if chosen.frontierCost > 3*other.estimateCost() {
 		other.measureFrontier(s.graph.arcs[1-direction].lines)
 	}
 	if other.frontierCost > 0 && other.frontierCost < chosen.frontierCost {

@@ -70,6 +70,9 @@ func (t *tree) measureFrontier(lines []neighborLine) {
 func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 	visits := t.visits[len(t.arcEnds):]
 	visits = visits[:min(len(visits), gatherCount)]
+	if t.frontierCost == 0 {
+		t.prefetchLines(source, len(t.arcEnds)+lookAheadCount, gatherCount)
+	}
 	t.prefetchLongLists(source, visits)
 	count, arcEnds := len(t.arcs), t.arcEnds
 	arcs := slices.Grow(t.arcs, gatherCount*inlineArcCount)
@@ -96,6 +99,14 @@ func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 	}
 	t.arcs, t.arcEnds = arcs[:count], arcEnds
 	return cost
+}
+
+// prefetchLines loads the lines of up to count visits from start on.
+func (t *tree) prefetchLines(source *adjacency, start, count int) {
+	for _, next := range t.visits[min(start, len(t.visits)):min(start+count, len(t.visits))] {
+		compact.Prefetch(&t.prefetcher, &source.lines[next.participant])
+	}
+	t.prefetcher.Flush()
 }
 
 // prefetchLongLists loads the neighbors of those of visits that do not fit in their lines.
