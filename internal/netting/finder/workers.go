@@ -26,8 +26,8 @@ const (
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
 	// eventScanCount is the weight of applying one event, and postingScanCount that of linking one posting. They are
-	// about twice their costs, because the planning goroutine has nothing else to do meanwhile.
-	eventScanCount, postingScanCount = 100, 600
+	// about their costs. Twice the workers take 4% more CPU time, and shorten no step.
+	eventScanCount, postingScanCount = 50, 300
 )
 
 // task is a search of one step.
