@@ -10,8 +10,10 @@ import (
 // A holder is overloaded if its inputs wait much longer than another node's, and it also needs more time for the same
 // work. The second condition keeps the role in place under a load that no machine can take.
 const (
-	backlogFactor, backlogMargin = 2, 100 * time.Millisecond
-	busyFactor                   = 1.25
+	backlogFactor = 2
+	// BacklogMargin is also the least backlog of an overloaded holder.
+	BacklogMargin = 100 * time.Millisecond
+	busyFactor    = 1.25
 	// A busier node with saturatedShare has no backlog yet, but would have one with the role.
 	saturatedShare = 0.85
 	// minTakeoverRoundCount exceeds the rounds that end with the backlog of one stall of 400 ms.
@@ -22,11 +24,11 @@ const (
 
 // isBusier is false if other does not report its load, as release 0.5.0 does not.
 func isBusier(candidacy, other *pb.Candidacy) bool {
-	return other.GetTakeoverRoundCount() > 0 && candidacy.GetBusyShare() > busyFactor*other.GetBusyShare()
+	return other.GetTakeoverRoundCount() > 0 && other.GetBusyShare() > 0 && candidacy.GetBusyShare() > busyFactor*other.GetBusyShare()
 }
 
 func isOverloaded(candidacy, other *pb.Candidacy) bool {
-	return isBusier(candidacy, other) && candidacy.GetBacklogNs() > backlogFactor*other.GetBacklogNs()+int64(backlogMargin)
+	return isBusier(candidacy, other) && candidacy.GetBacklogNs() > backlogFactor*other.GetBacklogNs()+int64(BacklogMargin)
 }
 
 // isWorse reports whether the node of candidacy would serve worse than that of other.

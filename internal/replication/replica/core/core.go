@@ -267,6 +267,7 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.updateClock()
 	c.drainRaft()
 	c.observeLeaderPause()
+	c.handOverIfStarved()
 	c.updateProgress()
 	c.updateThrottling()
 	c.askPeers()

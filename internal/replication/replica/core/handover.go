@@ -38,11 +38,15 @@ func (c *Core) handOverIfUnreachable() {
 		}
 	})
 	if successorID != raft.None {
-		c.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.config.MemberID), To: new(successorID),
-			Term: new(c.hardState.GetTerm()),
-		})
+		c.sendTimeoutNow(successorID)
 	}
+}
+
+// sendTimeoutNow makes a follower campaign at once.
+func (c *Core) sendTimeoutNow(successorID uint64) {
+	c.sendRaft(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.config.MemberID), To: new(successorID), Term: new(c.hardState.GetTerm()),
+	})
 }
 
 // isQuorumWith reports whether this member and peers are a majority.

@@ -17,16 +17,21 @@ const maxSuccessorWait = 2 * maxProposalWait
 // preference is the member's part in package succession.
 type preference struct {
 	succession.Preference
-	holdDown succession.HoldDown
-	// reason is that of a transfer that has started in this round.
-	reason succession.Reason
+	holdDown   succession.HoldDown
+	starvation succession.StarvationDetector
+	// reason is that of the transfer that started at transferredAt. It explains a loss within one round.
+	reason        succession.Reason
+	transferredAt time.Duration
 }
 
 func (p *preference) observeLeadership(now time.Duration, isLeading bool) {
-	if isLeading {
+	switch {
+	case isLeading:
 		p.holdDown.ObserveGain(now)
-	} else {
+	case now-p.transferredAt < unfencedQuestionInterval:
 		p.holdDown.ObserveLoss(now, p.reason)
+	default:
+		p.holdDown.ObserveLoss(now, succession.ReasonNone)
 	}
 }
 
@@ -66,16 +71,42 @@ func (c *Core) updatePreference() {
 	if c.state.RaftState != raft.StateLeader {
 		own = nil
 	}
-	candidates := make([]*succession.Candidate, len(c.peers))
-	for index, other := range c.peers {
-		candidates[index], other.candidate.IsCurrent = &other.candidate, other.answeredAt >= roundStartedAt
+	for _, other := range c.peers {
+		other.candidate.IsCurrent = other.answeredAt >= roundStartedAt
 		if c.isAbsent(other) {
 			other.candidate.Candidacy = nil
 		}
 	}
-	index, reason := succession.CountRound(own, candidates)
-	if p.reason = reason; reason != succession.ReasonNone && c.isResponsive(c.peers[index].id) {
+	c.transferToCandidate(succession.CountRound(own, c.listCandidates()))
+}
+
+func (c *Core) listCandidates() []*succession.Candidate {
+	candidates := make([]*succession.Candidate, len(c.peers))
+	for index, other := range c.peers {
+		candidates[index] = &other.candidate
+	}
+	return candidates
+}
+
+// handOverIfStarved precedes updateProgress. A leader advances at each tick.
+func (c *Core) handOverIfStarved() {
+	if c.state.RaftState == raft.StateLeader && c.preference.IsEnabled && c.getTickInterval() < succession.MinStall &&
+		c.preference.starvation.ObserveInterval(c.progress.advancedAt, c.now.Monotonic) {
+		c.transferToCandidate(succession.FindUnstarvedCandidate(c.listCandidates()))
+		// Raft would wait for the successor's acknowledgement, and so for the end of another stall. The order of the
+		// messages already gives it the whole log.
+		c.drainRaft()
+		status := c.raft.Status()
+		if progress := status.Progress[status.LeadTransferee]; progress.Match < c.last.index && progress.Next > c.last.index {
+			c.sendTimeoutNow(status.LeadTransferee)
+		}
+	}
+}
+
+func (c *Core) transferToCandidate(index int, reason succession.Reason) {
+	if reason != succession.ReasonNone && c.isResponsive(c.peers[index].id) {
 		successor := c.peers[index]
+		c.preference.reason, c.preference.transferredAt = reason, c.now.Monotonic
 		c.config.Logger.Info("transferring the leadership", "member_id", successor.id, "reason", reason,
 			"delay_ms", c.delayMeter.delay.Milliseconds(), "apply_wait_ms", c.delayMeter.applyWait.Milliseconds())
 		// A leader proposes nothing during a transfer, so one that fails is not repeated at once.

@@ -204,6 +204,23 @@ func TestLeadershipLeavesASlowSiteUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestStarvedLeaderMovesWithinThreeStalls(t *testing.T) {
+	t.Parallel()
+	const period, runTime = 210 * time.Millisecond, 5 * time.Millisecond
+	g := startSiteGroup(t, 3)
+	startedAt := g.now
+	// The election takes two round trips of 80 ms.
+	g.runWithSites(3*period+200*time.Millisecond, func(m *testMember) { m.isPaused = (g.now-startedAt)%period < period-runTime })
+	g.expectLeaderSites(1)
+}
+
+func TestSingleStallsMoveNoLeader(t *testing.T) {
+	t.Parallel()
+	g := startSiteGroup(t, 3)
+	g.runWithSites(20*time.Second, func(m *testMember) { m.isPaused = g.now%(1300*time.Millisecond) < 160*time.Millisecond })
+	g.expectLeaderSites()
+}
+
 func TestSiteThatKeepsFailingIsHeldDown(t *testing.T) {
 	t.Parallel()
 	g := startSiteGroup(t, 3)

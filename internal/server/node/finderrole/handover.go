@@ -40,6 +40,10 @@ func (r *Role) watchStandbys(ctx context.Context) error {
 // handOver releases the lease, and competes for it again after handoverDuration.
 func (r *Role) handOver(ctx context.Context) {
 	r.isHandingOver.Store(true)
+	if cancel := r.cancelPoll.Load(); cancel != nil {
+		(*cancel)()
+	}
+	wait.NotifyWaiter(r.handoverStarts)
 	wait.SleepUnlessDone(ctx, handoverDuration)
 	r.isHandingOver.Store(false)
 	if wait.SleepUnlessDone(ctx, handoverPollInterval) && r.holdsLease.Load() {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/succession"
@@ -45,39 +47,47 @@ func (d *durationSamples) takeSamples() (mean, minimum time.Duration) {
 // sleepForRound returns the finder's delay in that round: the lateness of its timers (CPU), and the variation of its
 // polls of the lease (links). A cycle waits for the finder's CPU twice, at its debts and at its plan. The variation
 // counts half, because a slow shard adds to it on every finder.
-func (r *Role) sleepForRound(ctx context.Context) (delay time.Duration, isRunning bool) {
+// Starvation ends the round early.
+func (r *Role) sleepForRound(ctx context.Context, startedAt time.Time, starvation *succession.StarvationDetector) (delay time.Duration, isStarved bool) {
 	var lateness durationSamples
-	for endsAt := time.Now().Add(preferenceRoundLength); time.Now().Before(endsAt); {
-		dueAt := time.Now().Add(finder.LeaseInterval)
+	for endsAt := time.Now().Add(preferenceRoundLength); time.Now().Before(endsAt) && !isStarved; {
+		sleptAt := time.Since(startedAt)
 		if !wait.SleepUnlessDone(ctx, finder.LeaseInterval) {
 			return 0, false
 		}
-		lateness.addSample(time.Since(dueAt))
+		now := time.Since(startedAt)
+		lateness.addSample(now - sleptAt - finder.LeaseInterval)
+		isStarved = starvation.ObserveInterval(sleptAt, now)
 	}
 	meanLateness, _ := lateness.takeSamples()
 	meanPoll, minPoll := r.leasePolls.takeSamples()
-	return 2*meanLateness + (meanPoll-minPoll)/2, true
+	return 2*meanLateness + (meanPoll-minPoll)/2, isStarved
 }
 
 // GetCandidacy implements pb.FinderServiceServer.
-func (r *Role) GetCandidacy(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.Candidacy, error) {
+func (r *Role) GetCandidacy(ctx context.Context, request *pb.GetFinderStatusRequest) (*pb.Candidacy, error) {
 	if err := auth.RequireRole(ctx, config.RoleFinder); err != nil {
 		return nil, err
 	}
-	return r.candidacy.Load(), nil
+	candidacy := proto.CloneOf(r.candidacy.Load())
+	if request.GetMeasuresSpeed() {
+		candidacy.BusyShare = measureBusyShare()
+	}
+	return candidacy, nil
 }
 
 // followPreference makes the active finder leave the lease to a standby in a preferred site or on a faster machine.
 func (r *Role) followPreference(ctx context.Context) error {
 	var (
 		holdDown   succession.HoldDown
+		starvation succession.StarvationDetector
 		candidates []*succession.Candidate
 		wasActive  bool
 		reason     succession.Reason
 	)
 	for startedAt := time.Now(); ; {
-		delay, isRunning := r.sleepForRound(ctx)
-		if !isRunning {
+		delay, isStarved := r.sleepForRound(ctx, startedAt, &starvation)
+		if ctx.Err() != nil {
 			return nil
 		}
 		now, isActive, preference := time.Since(startedAt), r.holdsLease.Load(), r.config.GetPreference()
@@ -88,24 +98,37 @@ func (r *Role) followPreference(ctx context.Context) error {
 		}
 		wasActive, reason = isActive, succession.ReasonNone
 		view := r.view.Load()
+		backlog := r.backlog.finishRound()
 		own := &pb.Candidacy{
-			IsEligible: view.isStarted.Load() && !holdDown.IsRunning(now), Rank: uint32(preference.Rank),
-			DelayNs: int64(delay), ReachedCount: uint32(view.heardLedgerCount.Load()),
+			Rank: uint32(preference.Rank), DelayNs: int64(delay), ReachedCount: uint32(view.heardLedgerCount.Load()),
+			BacklogNs: int64(backlog),
 		}
-		r.candidacy.Store(own)
+		if view.isStarted.Load() {
+			own.IsEligible, own.TakeoverRoundCount = !holdDown.IsRunning(now), holdDown.GetTakeoverRoundCount(now)
+		}
+		r.candidacy.Store(proto.CloneOf(own))
 		if !preference.IsEnabled || !isActive && !holdDown.IsRunning(now) {
 			candidates = nil
 			continue
 		}
-		candidates = r.pollCandidates(ctx, candidates, own)
 		if !isActive {
+			candidates = r.pollCandidates(ctx, candidates, own, false)
 			for _, candidate := range candidates {
 				holdDown.ObserveRound(now, own, candidate.Candidacy)
 			}
 			continue
 		}
-		if _, reason = succession.CountRound(own, candidates); reason != succession.ReasonNone {
-			r.config.Logger.Info("finder leaves the lease to a standby", "reason", reason)
+		if isStarved {
+			// A poll would wait for another stall.
+			_, reason = succession.FindUnstarvedCandidate(candidates)
+		}
+		if reason == succession.ReasonNone {
+			candidates = r.pollCandidates(ctx, candidates, own, backlog > succession.BacklogMargin)
+			_, reason = succession.CountRound(own, candidates)
+		}
+		if reason != succession.ReasonNone {
+			r.config.Logger.Info("finder leaves the lease to a standby", "reason", reason,
+				"delay_ms", delay.Milliseconds(), "backlog_ms", backlog.Milliseconds())
 			r.handOver(ctx)
 			candidates = nil
 		}
@@ -113,7 +136,8 @@ func (r *Role) followPreference(ctx context.Context) error {
 }
 
 // pollCandidates returns an element for each finder. This one, and one that hears fewer ledgers, has no candidacy.
-func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Candidate, own *pb.Candidacy) []*succession.Candidate {
+// If measuresSpeed is true, it also sets own.BusyShare.
+func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Candidate, own *pb.Candidacy, measuresSpeed bool) []*succession.Candidate {
 	ctx, cancel := context.WithTimeout(ctx, preferenceRoundLength)
 	defer cancel()
 	var polls sync.WaitGroup
@@ -123,12 +147,15 @@ func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Cand
 		}
 		if candidate := candidates[index]; uint32(index+1) != r.config.ID.Member {
 			polls.Go(func() {
-				candidate.Candidacy, _ = pb.NewFinderServiceClient(connection).GetCandidacy(ctx, &pb.GetFinderStatusRequest{})
+				candidate.Candidacy, _ = pb.NewFinderServiceClient(connection).GetCandidacy(ctx, &pb.GetFinderStatusRequest{MeasuresSpeed: measuresSpeed})
 				if candidate.IsCurrent = true; candidate.Candidacy.GetReachedCount() < own.ReachedCount {
 					candidate.Candidacy = nil
 				}
 			})
 		}
+	}
+	if measuresSpeed {
+		own.BusyShare = measureBusyShare()
 	}
 	polls.Wait()
 	return candidates

@@ -64,7 +64,10 @@ type Role struct {
 	isLeaseSilent atomic.Bool
 	// isHandingOver keeps the finder from competing for the lease.
 	isHandingOver atomic.Bool
-	view          atomic.Pointer[graphView]
+	// cancelPoll and handoverStarts make renewLease release the lease at once. A poll can outlast the handover.
+	cancelPoll     atomic.Pointer[context.CancelFunc]
+	handoverStarts chan struct{}
+	view           atomic.Pointer[graphView]
 	// leasePolls has the duration of each poll, from its planned time.
 	leasePolls durationSamples
 	// renewal is nil until shard 1 has answered.
@@ -78,11 +81,15 @@ type Role struct {
 	// explainSlots admits explanations.
 	explainSlots *fairshare.Queue
 	planMeter    stage.Meter
+	backlog      backlogMeter
 }
 
 // Start starts the role's tasks. The caller registers the result as its pb.FinderServiceServer.
 func Start(config Config) *Role {
-	role := &Role{config: config, explainSlots: fairshare.NewQueue(explainSlotCount), exitedHolders: make(chan string, 1)}
+	role := &Role{
+		config: config, explainSlots: fairshare.NewQueue(explainSlotCount),
+		exitedHolders: make(chan string, 1), handoverStarts: make(chan struct{}, 1),
+	}
 	role.view.Store(newView(role))
 	role.candidacy.Store(&pb.Candidacy{})
 	role.registerMetrics()
@@ -137,6 +144,8 @@ func (r *Role) renewLease(ctx context.Context) error {
 			r.releaseLease(ctx, shard)
 			return nil
 		case dueAt = <-ticker.C:
+		case <-r.handoverStarts:
+			dueAt = time.Now()
 		case exitedHolder = <-r.exitedHolders:
 			dueAt = time.Now()
 		}
@@ -181,6 +190,9 @@ func (r *Role) setActive(isActive bool) {
 func (r *Role) pollLease(
 	ctx context.Context, shard *groupclient.Shard, lease *finder.Lease, checkpoints *checkpointExchange,
 ) (isHeld bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.cancelPoll.Store(&cancel)
 	request := lease.BuildRequest()
 	checkpoints.fillRequest(request, time.Now())
 	response, failure := shard.ExecuteRequest(ctx, &pb.CoordinatorRequest{FinderLease: request})

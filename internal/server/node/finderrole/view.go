@@ -243,6 +243,7 @@ func (v *graphView) planCycles(ctx context.Context) error {
 		v.checkpoints.synchronizeFinder(v.core, v.now)
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
 		v.role.planMeter.FinishStep(v.now)
+		v.role.backlog.finishStep(v.now, time.Now())
 		if v.now.Sub(statusTime) >= idleInterval {
 			statusTime = v.now
 			v.status.Store(v.core.GetStatus())
