@@ -12,6 +12,9 @@ A step of a year gained a tenth of its duration from the first second on.
 Slewing alone lets two faults add up that never overlap: a repaired clock is still wrong for minutes, and forms a majority with the next wrong one. So a clock steps at once
 towards the median, which that cannot move.
 
+The first version also slewed away the error of a start, whose estimate is late by the delay of the answers. A replay then missed its first postings in two of five runs, because their times
+preceded its start. A starting replica now keeps its own clock if that is within 2 s of the estimate (`TestDelayedWitnessReportLeavesNoLag`).
+
 | Option for a step above 30 s | Verdict |
 |---|---|
 | Never follow it | A true correction, or a suspension of every machine, then needs an operator |

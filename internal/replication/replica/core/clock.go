@@ -10,6 +10,10 @@ import (
 // maxLagBehindLog is the distance behind the time of a logged entry at which a clock is known to be wrong.
 const maxLagBehindLog = 2 * maxClockStep
 
+// maxEstimateError covers the delay of the answers at a start. A replica whose own clock is this close to their estimate
+// keeps it, because its steady clock would take ten times that delay to return.
+const maxEstimateError = 2 * time.Second
+
 // observeWallTime updates the estimate of the peer's wall clock. The peer read
 // it between the question and now, which bounds the offset on both sides. The
 // estimate moves only as far as those bounds require, so an answer that was
@@ -49,6 +53,9 @@ func (c *Core) initializeClock() {
 	}
 	// The group's clock cannot take back an excess.
 	offset := slices.Min(offsets)
+	if own := c.getSteadyTime() - c.now.Monotonic; (own - offset).Abs() <= maxEstimateError {
+		offset = own
+	}
 	c.clock, c.isClockInitialized = NewSteadyClock(Instant{c.now.Monotonic, c.now.Monotonic + offset}), true
 	for _, other := range c.peers {
 		if !other.hasInitializedClock {

@@ -268,3 +268,15 @@ func TestReorderedAnswerDoesNotInitializeTheClockFromAWrongWallClock(t *testing.
 		t.Errorf("is_clock_initialized=%t clock_error=%s, expected true and 0", m.core.isClockInitialized, clockError)
 	}
 }
+
+func TestDelayedWitnessReportLeavesNoLag(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.config.HasWitnesses = true
+	g.rebootMembers(1, 2, 3)
+	g.runFor(time.Second)
+	for _, m := range g.members {
+		m.core.ReceiveWitnessReport(g.getInstant(), &pb.WitnessReport{SteadyTimeNs: int64(g.getInstant().Wall - time.Second)})
+	}
+	g.runFor(2 * time.Second)
+	g.expectTimeError(idleInterval + 10*testStep)
+}
