@@ -6,6 +6,7 @@
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [The audit continues from a checkpoint](audit-checkpoints.md)
+- [The audit reads a closed day ahead](audit-read-ahead.md)
 - [What proves a backup complete, and what dates it](backup-proofs.md) (known issue)
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)

@@ -36,4 +36,4 @@
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
 - [The targets of version 7](targets-of-version-7.md)
 - [Generating and timing traffic with unequal amounts](unequal-workloads.md)
-- [Where the time goes](where-the-time-goes.md) (known issue)
+- [Where the time goes](where-the-time-goes.md)

@@ -30,6 +30,21 @@ Computed from these for `tiered` traffic, on top of the cluster's own row and of
 - Keep a quarter of each disk free for merges and snapshots. A replica that catches up from a snapshot holds two copies of its
   files until it has installed it.
 
+A test on separate machines found about 1,200 bytes for a posting after a close. The table above came from runs without one, and lacked the closed day and the extracts.
+These are the files, by their format, after one run of `cervane bench tiered --rate 20000 --participants 40000 --duration 60s --close-at 50s --defer-audit`: 1.2 million postings, 1.0 million of them in the closed day.
+
+| Files of all replicas | MB | Bytes for a posting |
+|---|---|---|
+| Records of ledgers, outcomes of shards, and keys | 434, 130 and 57 | 517 |
+| The closed day | 834 | 830, for its own postings |
+| Extracts | 257 | 214 |
+| Used IDs; state | 87; 56 | 72; 47 |
+| Logs and spare segments, which are bounded. The closed day passes through them too | 1,490 | |
+| The log archive | 711 | |
+
+So a closed day is larger than the history that it comes from. Each payment is in two statements, in order of participant, so each entry repeats its cycle's ID. The format is signed and exported, and stays.
+With 400,000 participants, the day took 880 bytes for a posting. The separate machines' files were not kept, so their own split is unknown.
+
 ## Faults on 49 machines
 
 49 virtual machines of 2 cores, one node each, with a 3 ms round trip through tunnels, under `cervane replay --cluster`

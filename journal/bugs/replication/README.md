@@ -6,7 +6,7 @@
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
-- [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md)
+- [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md) (known issue)
 - [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)
 - [One of two concurrent acceptances failed with a false error](concurrent-acceptance.md)
 - [A crash just after an acceptance fenced a group of one again](crash-after-acceptance.md)
@@ -33,7 +33,7 @@
 - [A replaced member confirmed a voting record](predecessor-confirms-record.md)
 - [Quarantine destroyed the last good copy](quarantine.md)
 - [A rebooted group served old disks while its archive was silent](reboot-without-archive.md)
-- [A rolled-back gateway vouched for a stale copy](rebooted-gateway-vouches.md)
+- [A rolled-back gateway vouched for a stale copy](rebooted-gateway-vouches.md) (known issue)
 - [A voting record on a disk was rolled back with it](record-on-disk.md)
 - [A reordered answer spread one wrong clock to a second member](reordered-clock-answer.md)
 - [A replaced member formed a second majority](replaced-member-votes.md)
@@ -41,10 +41,10 @@
 - [A returned disk was not compared after a compaction](returned-disk-after-compaction.md) (known issue)
 - [A returned disk and an empty member replaced the served history](returned-disk-is-elected.md)
 - [A disk that no acceptance compared joined another history](returned-disk-joins-logs.md)
-- [A returned disk and one restart stop a serving group](returned-disk-stops-group.md) (known issue)
+- [A returned disk and one restart stop a serving group](returned-disk-stops-group.md)
 - [A rollback went unnoticed although some node knew of it](rollback-witnesses.md) (known issue)
 - [A late witness that had not restarted was ignored on a slow clock](running-witness-slow-clock.md)
-- [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md) (known issue)
+- [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md)
 - [A very slow follower stays behind](slow-follower.md) (known issue)
 - [A snapshot never crossed a slow link](slow-transfer.md)
 - [A witness that was still starting missed a rollback](slow-witness.md)
@@ -56,6 +56,6 @@
 - [A member that could send but not receive stayed in its group](unreachable-member.md)
 - [The upgrade from 0.2.0 made a shard's digests diverge](upgrade-digest.md)
 - [The wait for readiness missed a node that stopped meanwhile](wait-skips-ready-nodes.md)
-- [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md) (known issue)
-- [A whole copy needs `accept-loss` after the loss of a gateway](whole-copy-needs-decision.md)
+- [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md)
+- [A whole copy needs `accept-loss` after the loss of a gateway](whole-copy-needs-decision.md) (known issue)
 - [A wiped group started from genesis](wiped-group-starts-again.md)
