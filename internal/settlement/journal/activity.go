@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
@@ -140,11 +141,11 @@ func (v *View) AppendEventPart(
 	if events, partCursor = pb.CutBatch(position, cursor, events); err != nil || len(events) == 0 {
 		return buffer, 0, err
 	}
-	buffer = appendIntField(buffer, field.LedgerEventBatchLedger, v.renderer.Ledger)
-	buffer = appendIntField(buffer, field.LedgerEventBatchCursor, partCursor)
-	buffer = appendIntField(buffer, field.LedgerEventBatchTimeMS, timeMS)
+	buffer = flat.AppendIntField(buffer, field.LedgerEventBatchLedger, v.renderer.Ledger)
+	buffer = flat.AppendIntField(buffer, field.LedgerEventBatchCursor, partCursor)
+	buffer = flat.AppendIntField(buffer, field.LedgerEventBatchTimeMS, timeMS)
 	for _, event := range events {
-		buffer = appendStringField(buffer, field.LedgerEventBatchEvents, aliasString(event))
+		buffer = flat.AppendStringField(buffer, field.LedgerEventBatchEvents, aliasString(event))
 	}
 	return buffer, partCursor, nil
 }

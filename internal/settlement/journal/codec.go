@@ -73,24 +73,6 @@ func appendString(buffer []byte, text string) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
-// finishSized sets the byte before buffer[start:] to the size of that part, which moves if the size needs more bytes.
-func finishSized(buffer []byte, start int) []byte {
-	if size := len(buffer) - start; size < 0x80 {
-		buffer[start-1] = byte(size)
-		return buffer
-	}
-	return finishLongSized(buffer, start)
-}
-
-func finishLongSized(buffer []byte, start int) []byte {
-	var encoded [binary.MaxVarintLen64]byte
-	width, end := binary.PutUvarint(encoded[:], uint64(len(buffer)-start)), len(buffer)
-	buffer = append(buffer, encoded[1:width]...)
-	copy(buffer[start-1+width:], buffer[start:end])
-	copy(buffer[start-1:], encoded[:width])
-	return buffer
-}
-
 func getDecodingError(d *flat.Decoder) error {
 	if d.IsMalformed() {
 		return ErrMalformed

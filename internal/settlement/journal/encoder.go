@@ -74,7 +74,7 @@ func (e *Encoder) SetActor(actor Actor) {
 func (e *Encoder) SetTime(timeMS int64) {
 	if timeMS != e.timeMS {
 		buffer, start := e.startRecord(kindTime)
-		e.buffer, e.timeMS = finishSized(appendUint(buffer, timeMS), start), timeMS
+		e.buffer, e.timeMS = flat.FinishSized(appendUint(buffer, timeMS), start), timeMS
 	}
 }
 
@@ -96,7 +96,7 @@ func (e *Encoder) startRecord(kind Kind) (buffer []byte, start int) {
 // AddAccountOpened adds a record of KindAccountOpened.
 func (e *Encoder) AddAccountOpened(number uint32, name string) {
 	buffer, start := e.startRecord(KindAccountOpened)
-	e.buffer = finishSized(appendString(appendUint(buffer, number), name), start)
+	e.buffer = flat.FinishSized(appendString(appendUint(buffer, number), name), start)
 }
 
 // AddAccount adds a record of KindAccount.
@@ -119,19 +119,19 @@ func (e *Encoder) AddAccount(account *Account) {
 			buffer = appendUint(buffer, ageMS)
 		}
 	}
-	e.buffer = finishSized(buffer, start)
+	e.buffer = flat.FinishSized(buffer, start)
 }
 
 // AddPair adds a record of KindPair.
 func (e *Encoder) AddPair(payer, payee uint32, nettable int64) {
 	buffer, start := e.startRecord(KindPair)
-	e.buffer = finishSized(appendUint(appendUint(appendUint(buffer, payer), payee), nettable), start)
+	e.buffer = flat.FinishSized(appendUint(appendUint(appendUint(buffer, payer), payee), nettable), start)
 }
 
 // AddPaused adds a record of KindPaused.
 func (e *Encoder) AddPaused(isPaused bool) {
 	buffer, start := e.startRecord(KindPaused)
-	e.buffer = finishSized(append(buffer, flat.SelectFlag(isPaused, 1)), start)
+	e.buffer = flat.FinishSized(append(buffer, flat.SelectFlag(isPaused, 1)), start)
 }
 
 // AddTransfer adds a record of KindTransfer.
@@ -144,7 +144,7 @@ func (e *Encoder) AddTransfer(transfer *Transfer) {
 	if flags != 0 {
 		buffer = append(buffer, flags)
 	}
-	e.buffer = finishSized(buffer, start)
+	e.buffer = flat.FinishSized(buffer, start)
 }
 
 // AddObligation adds a record of KindObligation.
@@ -159,7 +159,7 @@ func (e *Encoder) AddObligation(change *ObligationChange) {
 		buffer = appendUint(appendString(buffer, change.Operator), change.Paid)
 	}
 	buffer = e.appendObligation(buffer, obligation, obligation.Amount, true, change.Paid != 0)
-	e.buffer = finishSized(buffer, start)
+	e.buffer = flat.FinishSized(buffer, start)
 }
 
 func getAmountCode(amount, reference int64) byte {
@@ -231,7 +231,7 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 		buffer = e.appendObligation(buffer, &allocation.Obligation, allocation.Amount,
 			allocation.Obligation.IsClosed, isClaimed)
 	}
-	e.buffer = finishSized(buffer, start)
+	e.buffer = flat.FinishSized(buffer, start)
 }
 
 // putLeg writes what precedes the allocations, which is at most 160 bytes, and returns its size.
@@ -285,6 +285,6 @@ func (e *Encoder) shareTerms(terms *wire.Terms, prefix string) {
 	if next != e.schedule {
 		buffer, start := e.startRecord(kindSchedule)
 		buffer = appendUint(appendUint(appendUint(buffer, next.staggerMS), next.leaseGapMS), next.businessDate)
-		e.buffer, e.schedule = finishSized(append(buffer, flat.SelectFlag(next.refundGuard, 1)), start), next
+		e.buffer, e.schedule = flat.FinishSized(append(buffer, flat.SelectFlag(next.refundGuard, 1)), start), next
 	}
 }

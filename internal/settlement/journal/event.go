@@ -1,10 +1,12 @@
 package journal
 
+import "github.com/cervane/cervane/internal/base/flat"
+
 // AddEvent adds a record of KindEvent. The parties are both NoAccount if the event concerns no member, and equal if it
 // concerns one.
 func (e *Encoder) AddEvent(firstParty, secondParty uint32, encoded []byte) {
 	buffer, start := e.startRecord(KindEvent)
-	e.buffer = finishSized(append(appendUint(appendUint(buffer, firstParty), secondParty), encoded...), start)
+	e.buffer = flat.FinishSized(append(appendUint(appendUint(buffer, firstParty), secondParty), encoded...), start)
 }
 
 // AddEvent is Encoder.AddEvent.

@@ -3,6 +3,7 @@ package journal
 import (
 	"encoding/hex"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
@@ -26,11 +27,11 @@ func (r *Renderer) AppendPartyEvent(buffer []byte, reader *Reader, account uint3
 	} else {
 		leg.PayerBalance, leg.PayerReserved = 0, 0
 	}
-	buffer, start := startLongField(appendEventPrefix(buffer, reader), field.LedgerEventLeg)
+	buffer, start := flat.StartLongField(appendEventPrefix(buffer, reader), field.LedgerEventLeg)
 	var cycleID [2 * swap.SecretSize]byte
 	hex.Encode(cycleID[:], leg.Terms.Hashlock[:])
-	buffer = appendStringField(r.appendLegEvent(buffer, reader.TimeMS), field.LegEventCycleID, aliasString(cycleID[:]))
-	return finishLongField(appendIntField(buffer, field.LegEventHiddenParty, hiddenParty), start), isPayer && leg.AwaitsPayer
+	buffer = flat.AppendStringField(r.appendLegEvent(buffer, reader.TimeMS), field.LegEventCycleID, aliasString(cycleID[:]))
+	return flat.FinishLongField(flat.AppendIntField(buffer, field.LegEventHiddenParty, hiddenParty), start), isPayer && leg.AwaitsPayer
 }
 
 // redactActor returns the zero value for a third party, which can claim a leg with the cycle's secret.

@@ -113,7 +113,7 @@ func ReduceBatch(batch []byte) []byte {
 			for id := range reader.ListEndedIDs(leg) {
 				reduced = appendString(reduced, id)
 			}
-			reduced = finishSized(reduced, start)
+			reduced = flat.FinishSized(reduced, start)
 		} else if reader.DecodeObligation(&change); !change.IsPost() && !change.IsRelease() {
 			reduced = append(reduced, batch[recordStart:records.Offset]...)
 		} else if change.NettableChange != 0 {
@@ -121,7 +121,7 @@ func ReduceBatch(batch []byte) []byte {
 			if change.IsRelease() {
 				reduced = append(reduced, releaseMarker)
 			}
-			reduced = finishSized(reduced, start)
+			reduced = flat.FinishSized(reduced, start)
 		}
 		if body.IsMalformed() {
 			return batch

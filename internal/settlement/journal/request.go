@@ -1,6 +1,9 @@
 package journal
 
-import pb "github.com/cervane/cervane/proto/cervane/v1"
+import (
+	"github.com/cervane/cervane/internal/base/flat"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 // A request is a client's accepted command, other than a post, exactly as the ledger received it. It follows the
 // records of its effects, and lets a restore repeat the write under its own ID. It is stored at the end of a
@@ -19,7 +22,7 @@ func (w *Writer) AddRequest(command *pb.LedgerCommand) {
 		buffer = appendString(appendString(buffer, ""), "")
 	}
 	buffer, _ = pb.AppendMessage(buffer, command)
-	e.buffer = finishSized(buffer, start)
+	e.buffer = flat.FinishSized(buffer, start)
 }
 
 // ResetWithRequests is Reset, after which ReadRecord also returns records of KindRequest.
