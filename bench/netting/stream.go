@@ -218,6 +218,7 @@ func (s *stream) measureStep(cpuTime, wallTime *time.Duration, run func()) {
 }
 
 func (s *stream) applyInputs() {
+	s.finder.SetTime(s.nowMS)
 	s.measureStep(&s.result.applyTime, &s.result.applyWallTime, func() { s.finder.ApplyAll(s.inputs) })
 	s.inputs = s.inputs[:0]
 }
