@@ -141,7 +141,8 @@ func (f *Finder) closeWindow() {
 	f.updateLag()
 	f.updateHold()
 	waitingCount, cutoffMS := f.estimateWaitingCount(), f.nowMS-f.getWindowLagMS()-min(windowMS, chainSpanMS)
-	isBurst := waitingCount >= burstDensity*f.graph.GetParticipantCount() && f.isBatchSized(waitingCount)
+	isBurst := waitingCount >= burstDensity*f.graph.GetParticipantCount() && f.isBatchSized(waitingCount) &&
+		!window.arrivals.mayBeLate(waitingCount)
 	isDue := oldestMS <= f.nowMS-f.getWindowLagMS()-windowMS
 	if isDue && isBurst {
 		isDue = f.nowMS >= min(window.lastArrivalMS+burstGapMS, oldestMS+windowMS+min(2*windowMS, maxBurstWaitMS))

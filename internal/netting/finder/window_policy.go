@@ -1,5 +1,7 @@
 package finder
 
+import "slices"
+
 // A short netting window saves legs or clears more only if postings form chains of equal amounts, may become a batch
 // that is planned whole, or arrive so fast that those of one debt add up. Otherwise it only adds latency, and is
 // skipped. See journal/decisions/adaptive-netting-window.md.
@@ -10,6 +12,8 @@ const (
 	minHighRateCount = minPacedCount
 	// The window applies from 1/batchLookAhead of the postings that would form a batch.
 	batchLookAhead = 4
+	// The steady rate is the median of steadyPeriodCount periods. A stall may have delayed maxLatePeriodCount of them.
+	steadyPeriodCount, maxLatePeriodCount = 16, 60
 
 	// The chain score decays by 1/chainMemoryCount with each posting. The window applies from a score of minChainScore,
 	// which is 2% of the postings, until the score has fallen to half of that.
@@ -22,15 +26,29 @@ const (
 type arrivalCounter struct {
 	periodEndMS                 int64
 	currentCount, previousCount int
+	// pastCounts holds the counts of the last periods, newest first. A stall of the finder counts as one period.
+	pastCounts [steadyPeriodCount]int
 }
 
 // advanceTime starts a new period if the current one has ended.
 func (c *arrivalCounter) advanceTime(nowMS int64) {
-	if nowMS >= c.periodEndMS+arrivalPeriodMS {
-		*c = arrivalCounter{periodEndMS: nowMS + arrivalPeriodMS}
-	} else if nowMS >= c.periodEndMS {
-		*c = arrivalCounter{periodEndMS: c.periodEndMS + arrivalPeriodMS, previousCount: c.currentCount}
+	if nowMS < c.periodEndMS {
+		return
 	}
+	copy(c.pastCounts[1:], c.pastCounts[:])
+	c.pastCounts[0], c.previousCount, c.currentCount = c.currentCount, c.currentCount, 0
+	if c.periodEndMS += arrivalPeriodMS; nowMS >= c.periodEndMS {
+		c.periodEndMS, c.previousCount = nowMS+arrivalPeriodMS, 0
+	}
+}
+
+// mayBeLate reports whether waitingCount postings may be those of a steady, high rate that a stall has delayed. They
+// then are no burst: its plan would stop the sweeps for many seconds. See journal/bugs/netting/stall-as-burst.md.
+func (c *arrivalCounter) mayBeLate(waitingCount int) bool {
+	counts := c.pastCounts
+	slices.Sort(counts[:])
+	steadyCount := counts[steadyPeriodCount/2]
+	return steadyCount >= minHighRateCount && waitingCount <= maxLatePeriodCount*steadyCount
 }
 
 func (c *arrivalCounter) getRecentCount() int { return max(c.currentCount, c.previousCount) }

@@ -112,6 +112,37 @@ func TestBurstAfterUnequalTrafficIsPlannedAsOneBatch(t *testing.T) {
 	f.expectCleared(copyCount * 300)
 }
 
+// A plan of a large market takes many seconds, during which no sweep runs.
+func TestPostingsThatAStallHasDelayedStartNoPlan(t *testing.T) {
+	t.Parallel()
+	const debtorCount, postingsPerStep, stallStepCount = 3_000, 750, 20
+	for _, steadyStepCount := range []int{0, 80} {
+		f := newLoadedFixture(t, 350*time.Millisecond, debtorCount)
+		postDebts := func(count int) {
+			for range count {
+				debtor, creditor := f.idCount%debtorCount, f.idCount/debtorCount
+				f.postObligation(1, fmt.Sprint("borrower", debtor), fmt.Sprint("lender", creditor), int64(f.idCount))
+			}
+		}
+		for range steadyStepCount {
+			postDebts(postingsPerStep)
+			f.runStep()
+		}
+		postDebts(stallStepCount * postingsPerStep)
+		f.nowMS += stallStepCount * stepMS
+		f.finder.SetTime(f.nowMS)
+		f.deliverEvents(1)
+		hasJob := false
+		for endMS := f.nowMS + 2_000; f.nowMS < endMS; f.nowMS += stepMS {
+			f.finder.Plan(f.nowMS)
+			hasJob = hasJob || f.finder.TakeJob() != nil
+		}
+		if isBurst := steadyStepCount == 0; hasJob != isBurst {
+			t.Errorf("after steady_step_count=%d, has_job=%t, expected %t", steadyStepCount, hasJob, isBurst)
+		}
+	}
+}
+
 func TestHighRateRoutesALongCycleOverTheLargestDebt(t *testing.T) {
 	t.Parallel()
 	config := newConfig()

@@ -21,4 +21,5 @@
 - [A member's probes stopped for good](probes-stop.md)
 - [A deposit cleared a tenth of its quote](quote-not-cleared.md)
 - [A deposit cleared less than its quoted lower bound](quote-with-agents.md)
+- [A stall at a high rate stopped the netting for many seconds](stall-as-burst.md)
 - [A finder's takeover revealed more digits of a balance](takeover-reveals-balance.md)
