@@ -19,7 +19,7 @@ const (
 	callProbeDelay = 750 * time.Millisecond
 	// maxProgressDelay is that for a stream of events or outcomes, whose gateway reports progress every 5 s.
 	maxProgressDelay = 6 * time.Second
-	// While calls get answers, the gateway is probed at its interval, but at most this often, to learn of errStarved.
+	// While calls get answers or streams get data, the gateway is probed at its interval, but at most this often, to learn of errStarved.
 	minBusyProbeInterval = 3 * time.Second
 	// A search for a replacement starts if no byte arrives within probeTimeout of a probe. This timeout and the following
 	// ones are shortened at random, by up to half, so that the clients of a gateway do not act together.
@@ -136,14 +136,15 @@ func (c *connection) getProbeDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	readAt := time.Duration(c.readAt.Load())
-	var probeAt time.Duration
+	// A stream that receives data without a pause must learn of errStarved too.
+	probeAt := c.probedAt + max(interval, minBusyProbeInterval)
 	switch {
 	case c.waitingCount > 0 || c.waitStartedAt > readAt:
-		probeAt = min(c.probedAt+max(interval, minBusyProbeInterval), max(readAt, c.waitStartedAt)+min(interval, callProbeDelay))
+		probeAt = min(probeAt, max(readAt, c.waitStartedAt)+min(interval, callProbeDelay))
 	case c.progressCount > 0:
-		probeAt = readAt + min(interval, maxProgressDelay)
+		probeAt = min(probeAt, readAt+min(interval, maxProgressDelay))
 	case c.callCount > 0:
-		probeAt = readAt + interval
+		probeAt = min(probeAt, readAt+interval)
 	default:
 		return idleConnectionTimeout
 	}

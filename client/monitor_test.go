@@ -27,6 +27,16 @@ func TestIdleStreamLeavesAFailedGateway(t *testing.T) {
 	}
 }
 
+func TestBusyStreamLeavesAStarvedGateway(t *testing.T) {
+	t.Parallel()
+	longtest.SkipIfShort(t)
+	first, second, config := startGatewayPair(t)
+	first.isBusy.Store(true)
+	startFollower(t, newClient(t, config))
+	first.isStarved.Store(true)
+	second.waitForStream(t)
+}
+
 func TestStreamWithoutItsProgressLeavesDespiteALongProbeInterval(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)

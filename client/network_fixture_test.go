@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
@@ -27,8 +28,10 @@ type proxiedGateway struct {
 	config  client.Config
 	address string
 	// frozen is write-locked while the proxy forwards nothing.
-	frozen                     sync.RWMutex
-	isUnready                  atomic.Bool
+	frozen               sync.RWMutex
+	isUnready, isStarved atomic.Bool
+	// isBusy makes StreamCycles send a message every 20 ms.
+	isBusy                     atomic.Bool
 	probeInterval              atomic.Pointer[string]
 	connectionCount, readCount atomic.Int64
 	// openedStreams gets an element for each call of StreamCycles.
@@ -40,6 +43,9 @@ func (g *proxiedGateway) StreamCycles(
 ) error {
 	err := stream.Send(&pb.StreamCyclesResponse{})
 	g.openedStreams <- struct{}{}
+	for err == nil && g.isBusy.Load() && wait.SleepUnlessDone(ctx, 20*time.Millisecond) {
+		err = stream.Send(&pb.StreamCyclesResponse{})
+	}
 	<-ctx.Done()
 	return err
 }
@@ -54,6 +60,8 @@ func startProxiedGateway(t *testing.T, address string) *proxiedGateway {
 			service.ServeHTTP(w, r)
 		} else if g.isUnready.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if g.isStarved.Load() {
+			w.Header().Set(contract.StarvedHeader, "true")
 		}
 	})))
 	listener, err := net.Listen("tcp", address)
