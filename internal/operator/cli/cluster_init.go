@@ -55,7 +55,7 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 	flags.StringToStringVar(&deployment.NodeHosts, "node-hosts", nil,
 		"the machines of single nodes, as `NODE=HOST,...`, such as those of a busy ledger (default: spread evenly)")
 	flags.StringSliceVar(&deployment.PreferredSites, "preferred-sites", nil,
-		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts)")
+		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts; the first two share them if the first has one host)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,
 		"first `port` on each machine; the machine takes two, the API one, and each node two")
 	flags.StringVar(&deployment.DataDirectory, "data-directory", defaults.DataDirectory,
@@ -96,6 +96,9 @@ func printPlacementResult(command *cobra.Command, jsonResult any, placed *config
 		}
 		if len(placed.PreferredSites) > 0 {
 			fmt.Fprintf(writer, "\nLeaders prefer the sites %s, in that order.\n", strings.Join(placed.PreferredSites, ", "))
+			if placed.SharesLeaders {
+				fmt.Fprintln(writer, "The first two share them. With --preferred-sites, all run in the first.")
+			}
 		} else if len(placed.ListSites()) == 0 && len(machines) > placed.Settings.ReplicaCount+placed.Settings.ArchiveCount {
 			fmt.Fprintln(writer, "\nThe hosts have no sites. If some can fail together, list each as HOST@SITE instead.")
 		}

@@ -41,6 +41,9 @@ type Deployment struct {
 	BindHost string
 	// APINames are further names in the gateways' certificates.
 	APINames []string
+
+	// sharesLeaders is that of the cluster whose PreferredSites the deployment has inherited.
+	sharesLeaders bool
 }
 
 // Initialize writes the files of a new cluster into a directory that is empty or absent. Overrides change the standard
@@ -128,7 +131,7 @@ func (d Deployment) placeNamedNodes(cluster *config.Cluster, available []config.
 	return nil
 }
 
-// describeMachines sets cluster.Machines and cluster.PreferredSites. An archive's machine may also be one of machines.
+// describeMachines sets cluster.Machines and the leaders' sites. An archive's machine may also be one of machines.
 func (d Deployment) describeMachines(cluster *config.Cluster, machines, archiveMachines []config.Machine) (err error) {
 	spares, err := config.ParseMachines(d.SpareHosts)
 	if err != nil {
@@ -143,7 +146,11 @@ func (d Deployment) describeMachines(cluster *config.Cluster, machines, archiveM
 		cluster.SetMachine(machine)
 	}
 	cluster.PreferredSites = listSites(machines)
+	// The only machine of the first site would otherwise run every leader and the finder.
+	cluster.SharesLeaders = len(cluster.PreferredSites) > 1 &&
+		!slices.ContainsFunc(machines[1:], func(machine config.Machine) bool { return machine.Site == machines[0].Site })
 	if d.PreferredSites != nil {
+		cluster.SharesLeaders = d.sharesLeaders
 		if cluster.PreferredSites, err = normalizeSites(d.PreferredSites); err != nil {
 			return err
 		}
@@ -209,7 +216,7 @@ func (d Deployment) inheritMachines(previous *config.Cluster) Deployment {
 		d.SpareHosts = spareHosts
 	}
 	if d.PreferredSites == nil {
-		d.PreferredSites = append([]string{}, previous.PreferredSites...)
+		d.PreferredSites, d.sharesLeaders = append([]string{}, previous.PreferredSites...), previous.SharesLeaders
 	}
 	return d
 }

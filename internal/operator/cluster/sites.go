@@ -38,7 +38,7 @@ func (a *Access) SetSites(ctx context.Context, hosts, preferredSites []string) e
 			return !slices.Contains(cluster.ListSites(), site)
 		})
 		if preferredSites != nil {
-			cluster.PreferredSites = slices.Clone(sites)
+			cluster.PreferredSites, cluster.SharesLeaders = slices.Clone(sites), false
 		}
 		return cluster.ValidateMachines()
 	}

@@ -21,6 +21,8 @@ type Cluster struct {
 	Machines []Machine
 	// PreferredSites are where leaders and the active finder run, the best first.
 	PreferredSites []string
+	// SharesLeaders gives the first two of PreferredSites the same rank for those roles.
+	SharesLeaders bool
 	// HasSimulatedSites gives the nodes of a local cluster the sites of NodeID.GetSimulatedSite.
 	HasSimulatedSites bool
 	// SupervisorAddress is set while a local cluster runs with faults enabled.

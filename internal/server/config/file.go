@@ -25,6 +25,7 @@ type clusterFile struct {
 	ClusterID      string         `toml:"cluster_id"`
 	Supervisor     string         `toml:"supervisor_address,omitempty"`
 	PreferredSites []string       `toml:"preferred_sites,omitempty"`
+	SharesLeaders  bool           `toml:"shares_leaders,omitempty"`
 	SimulatedSites bool           `toml:"simulated_sites,omitempty"`
 	Settings       map[string]any `toml:"settings"`
 	Machines       []Machine      `toml:"machines,omitempty"`
@@ -58,6 +59,7 @@ func ParseCluster(path string, content []byte) (*Cluster, error) {
 		Nodes:             file.Nodes,
 		Machines:          file.Machines,
 		PreferredSites:    file.PreferredSites,
+		SharesLeaders:     file.SharesLeaders,
 		HasSimulatedSites: file.SimulatedSites,
 		SupervisorAddress: file.Supervisor,
 		Ancestors:         file.Ancestors,
@@ -90,6 +92,7 @@ func (c *Cluster) Encode() ([]byte, error) {
 		Nodes:          c.Nodes,
 		Machines:       c.Machines,
 		PreferredSites: c.PreferredSites,
+		SharesLeaders:  c.SharesLeaders,
 		SimulatedSites: c.HasSimulatedSites,
 		Ancestors:      c.Ancestors,
 	})

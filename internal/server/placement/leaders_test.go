@@ -37,6 +37,25 @@ func TestLeadersOfEachRoleAreSpreadOverTheMachinesOfTheBestSite(t *testing.T) {
 	}
 }
 
+func TestFirstTwoSitesShareTheLeaders(t *testing.T) {
+	t.Parallel()
+	cluster := createCluster(t, "a1 b1 c1", "ledger_count=6", "shard_count=2")
+	cluster.SharesLeaders = true
+	for role, groupCount := range map[config.Role]int{config.RoleLedger: 6, config.RoleCoordinator: 2} {
+		expected := map[string]int{"a1": groupCount / 2, "b1": groupCount / 2}
+		if actual := countLeadersByHost(cluster, role, groupCount); !maps.Equal(actual, expected) {
+			t.Errorf("the %s leaders are %v, expected %v", role, actual, expected)
+		}
+	}
+	if actual := countLeadersByHost(cluster, config.RoleLedger, 1); actual["a1"] != 1 {
+		t.Errorf("ledger 1 has the leader %v, expected one on a1", actual)
+	}
+	finders := cluster.ListNodes(config.RoleFinder, 0)
+	if finders[1].GetHost() != "b1" || placement.RankCandidate(cluster, finders[1].ID) >= placement.RankCandidate(cluster, finders[0].ID) {
+		t.Errorf("the finders are %v, expected a preferred one on b1", finders)
+	}
+}
+
 func TestFindersOfOneSiteHaveTheSameRank(t *testing.T) {
 	t.Parallel()
 	cluster := createCluster(t, "a1 a2 a3")
