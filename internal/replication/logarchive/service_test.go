@@ -2,6 +2,7 @@ package logarchive
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -13,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/archivestore/archivetest"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -108,6 +111,53 @@ func TestDelayedAppendSharesAnotherGroupsSync(t *testing.T) {
 				t.Errorf("step_index=%d: is_appended=%t after %v and sync_count=%d, expected true after %v and 1",
 					index, response.IsAppended, time.Since(start), syncCount.Load(), step.expectedDelay)
 			}
+		}
+	})
+}
+
+// uploadStream is a call of SaveSnapshot without a transport.
+type uploadStream struct {
+	grpc.ServerStream
+	ctx    context.Context
+	source io.Reader
+}
+
+func (s *uploadStream) Context() context.Context { return s.ctx }
+
+func (s *uploadStream) SendAndClose(*pb.ArchiveEmpty) error { return nil }
+
+func (s *uploadStream) Recv() (*pb.ArchiveSnapshotChunk, error) {
+	data := make([]byte, chunks.MaxBytes)
+	count, err := s.source.Read(data)
+	return &pb.ArchiveSnapshotChunk{Data: data[:count]}, err
+}
+
+func TestUploadBesideAFastLogGetsHalfOfItsRate(t *testing.T) {
+	t.Parallel()
+	const entryBytes, entryInterval, entryCount, stateEntryCount = 1 << 20, 50 * time.Millisecond, 81, 8
+	state := make([]byte, stateEntryCount*entryBytes)
+	_, _ = rand.Read(state)
+	snapshot := archivetest.ExportSnapshot(t, testGroup, 1, state)
+	synctest.Test(t, func(t *testing.T) {
+		service := startService(t, vfs.NewMem(), "archive")
+		stream := openAppendStream(t, service, testGroup)
+		// The first segment has no time, so the rate is known from the third one on.
+		for range 2 {
+			checkpoint, err := service.config.Store.Seal()
+			require.NoError(t, err)
+			checkpoint.Close()
+		}
+		for index := uint64(2); index < 2+entryCount; index++ {
+			time.Sleep(entryInterval)
+			request := buildAppend(1, index, string(state[:entryBytes]))
+			request.Committed = &pb.ArchivePosition{Term: 1, Index: index - 1}
+			stream.requests <- request
+			<-stream.responses
+		}
+		start := time.Now()
+		require.NoError(t, service.SaveSnapshot(&uploadStream{ctx: stream.ctx, source: snapshot}))
+		if duration, expected := time.Since(start), 2*stateEntryCount*entryInterval; duration < expected*3/4 || duration > expected*5/4 {
+			t.Errorf("the upload took %v, expected about %v", duration, expected)
 		}
 	})
 }
