@@ -36,17 +36,6 @@ func (s *Searcher) testLevel(direction Direction) graph.Outcome {
 	return graph.OutcomeNone
 }
 
-// findMember returns the position of the first of neighbors that is in the tree of direction, or their count.
-func findMember(neighbors []int32, members []uint64, direction Direction) int {
-	bit := uint64(1) << (direction & 1)
-	for position, neighbor := range neighbors {
-		if wordIndex, shift := getBitPosition(neighbor); members[wordIndex]>>(shift&63)&bit != 0 {
-			return position
-		}
-	}
-	return len(neighbors)
-}
-
 // storeLevel makes the neighbors of a tested frontier the next frontier.
 func (s *Searcher) storeLevel(direction Direction) {
 	own := &s.trees[direction]

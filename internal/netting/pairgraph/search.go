@@ -15,7 +15,7 @@ const (
 	prefetchCount = 32
 	// gatherCount is the number of visits whose arcs are tested together. Meanwhile the lines of
 	// those that follow lookAheadCount visits later are loaded.
-	gatherCount, lookAheadCount = 8, 24
+	gatherCount, lookAheadCount = 24, 32
 	// From the level of minUnmeasuredHopCount on, a frontier of over prefetchCount visits is chosen by its length.
 	minUnmeasuredHopCount = swap.MaxHops - 1
 	// HubDegree is the number of neighbors from which a participant is a hub.

@@ -68,36 +68,33 @@ func (t *tree) measureFrontier(lines []neighborLine) {
 
 // copyArcs expands up to gatherCount more visits, and returns their cost. It stops once that exceeds maxCost.
 func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
-	visits := t.visits[len(t.arcEnds):]
-	visits = visits[:min(len(visits), gatherCount)]
-	if t.frontierCost == 0 {
-		t.prefetchLines(source, len(t.arcEnds)+lookAheadCount, gatherCount)
-	}
-	t.prefetchLongLists(source, visits)
-	count, arcEnds := len(t.arcs), t.arcEnds
-	arcs := slices.Grow(t.arcs, gatherCount*inlineArcCount)
-	for _, next := range visits {
-		line := &source.lines[next.participant]
-		cost += visitCost + int(line.length)
-		if line.length <= inlineArcCount {
-			line.copyNeighbors((*[inlineArcCount]int32)(arcs[count : count+inlineArcCount]))
-		} else if cost <= maxCost {
-			neighbors := source.getNeighbors(next.participant)
-			if len(neighbors) >= HubDegree {
-				t.hubScanCount += len(neighbors)
-			}
-			arcs = slices.Grow(arcs[:count], len(neighbors)+gatherCount*inlineArcCount)
-			copied := arcs[count : count+len(neighbors)]
-			for position := range copied {
-				copied[position] = atomic.LoadInt32(&neighbors[position])
-			}
-		} else {
+	index, end := len(t.arcEnds), min(len(t.arcEnds)+gatherCount, len(t.visits))
+	arcs, arcEnds := t.arcs, slices.Grow(t.arcEnds, gatherCount)[:end]
+	for index < end {
+		arcs = slices.Grow(arcs, gatherCount*inlineArcCount)
+		copiedCount := copyLines(source.lines, t.visits[index:], arcs[:cap(arcs)], arcEnds[index:], len(arcs))
+		if index += copiedCount; copiedCount > 0 {
+			cost += visitCost*copiedCount + int(arcEnds[index-1]) - len(arcs)
+			arcs = arcs[:arcEnds[index-1]]
+		}
+		if index == end {
 			break
 		}
-		count += int(line.length)
-		arcEnds = append(arcEnds, int32(count))
+		neighbors := source.getNeighbors(t.visits[index].participant)
+		if cost += visitCost + len(neighbors); cost > maxCost {
+			break
+		}
+		if len(neighbors) >= HubDegree {
+			t.hubScanCount += len(neighbors)
+		}
+		copied := compact.ExtendListBy(&arcs, len(neighbors))
+		for position := range copied {
+			copied[position] = atomic.LoadInt32(&neighbors[position])
+		}
+		arcEnds[index] = int32(len(arcs))
+		index++
 	}
-	t.arcs, t.arcEnds = arcs[:count], arcEnds
+	t.arcs, t.arcEnds = arcs, arcEnds[:index]
 	return cost
 }
 
@@ -105,27 +102,6 @@ func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 func (t *tree) prefetchLines(source *adjacency, start, count int) {
 	for _, next := range t.visits[min(start, len(t.visits)):min(start+count, len(t.visits))] {
 		compact.Prefetch(&t.prefetcher, &source.lines[next.participant])
-	}
-	t.prefetcher.Flush()
-}
-
-// prefetchLongLists loads the neighbors of those of visits that do not fit in their lines.
-func (t *tree) prefetchLongLists(source *adjacency, visits []visit) {
-	var owners [gatherCount + 1]int32
-	count := 0
-	for _, next := range visits {
-		owners[count] = next.participant
-		count += int(uint32(inlineArcCount-source.lines[next.participant].length) >> 31)
-	}
-	if count < 2 {
-		return
-	}
-	for _, owner := range owners[:count] {
-		compact.Prefetch(&t.prefetcher, &source.lists[owner])
-	}
-	t.prefetcher.Flush()
-	for _, owner := range owners[:count] {
-		compact.PrefetchEnds(&t.prefetcher, source.getNeighbors(owner))
 	}
 	t.prefetcher.Flush()
 }
