@@ -155,3 +155,14 @@ The last of those had a p99 of 10.9 s, although its rows and its audit were on t
 
 Dividing one ledger's checks between two goroutines, for debts and for accounts, was not needed at this rate. By the profile they would take 47% and 53%.
 The opening balances still need one serial pass over the day before it starts: 150 to 217 s for five minutes.
+
+## At 1.1 million postings a second
+
+On [24 machines at 820,000 postings/s](../measurements/speed-of-version-8.md), ledger 1's live audit was 22 s behind after 110 s. From second 90 its runner stopped four times for about a second: its rows were up to 1.7 s late,
+and ledger 1 was idle meanwhile. Those seconds set the run's p99. The runner then holds 5 million unmatched acknowledgements in one slice, whose growth is the likely cause; that was not confirmed.
+At 1.1 million, the audit had not ended 55 s after the traffic.
+
+So several runners now take `--defer-audit`, as one does. Each records its own ledgers' acknowledgements and its own shards' outcomes. Ledger 1's part reads slowest, and the others would hold every cycle
+that awaits one of its legs. So the parts exchange their slowest stream's time every 100 ms, and none reads more than 10 s ahead of it. The checks are unchanged.
+
+Dividing one ledger's checks between two goroutines would allow a live audit at this rate. It was not built.

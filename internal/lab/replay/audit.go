@@ -36,7 +36,7 @@ func (r *run) startAudit(ctx context.Context) (err error) {
 	}
 	r.recording, err = live.NewRecording(r.options.clusterDirectory, r.settings.LedgerCount)
 	if err == nil && r.isTimedOnArrival() {
-		r.recording.RecordOutcomes(ctx, r.fail, r.settings.ShardCount, options)
+		r.recording.RecordOutcomes(ctx, r.fail, r.partition, r.settings.ShardCount, options)
 	}
 	return err
 }

@@ -32,8 +32,8 @@ func (r *run) checkRunners() error {
 		return fmt.Errorf("%d runners are listed, expected at most %d", count, maxCount)
 	case runners.Index < 0 || runners.Index >= max(count, 1):
 		return fmt.Errorf("runner-index=%d, expected 0 to %d", runners.Index, max(count, 1)-1)
-	case r.isDivided() && (day.generator == nil || day.DeferAudit || len(day.Faults) > 0 || r.options.During != nil):
-		return errors.New("several runners take only generated postings, without faults, reads or a deferred audit")
+	case r.isDivided() && (day.generator == nil || len(day.Faults) > 0 || r.options.During != nil):
+		return errors.New("several runners take only generated postings, without faults or reads")
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func reserveAddresses(t *testing.T) (addresses []string) {
 
 // runTogether starts a runner for each seed. The last one has lastContext and lastObserver.
 func runTogether(
-	t *testing.T, running *clustertest.Cluster, seeds [runnerCount]uint64,
+	t *testing.T, running *clustertest.Cluster, seeds [runnerCount]uint64, defersAudit bool,
 	lastContext context.Context, lastObserver replay.Observer,
 ) (reports [runnerCount]*replay.Report, errs [runnerCount]error) {
 	addresses := reserveAddresses(t)
@@ -56,6 +56,7 @@ func runTogether(
 			ctx, options.Observer = lastContext, lastObserver
 		}
 		day := replay.NewGeneratedDay(createGenerator(t, running, seed))
+		day.DeferAudit = defersAudit
 		runners.Go(func() { reports[index], errs[index] = replay.Run(ctx, running.Access, day, options) })
 	}
 	runners.Wait()
@@ -63,8 +64,13 @@ func runTogether(
 }
 
 func TestRunnersReportTheWholeRun(t *testing.T) {
+	t.Run("live audit", func(t *testing.T) { checkRunnersReports(t, false) })
+	t.Run("deferred audit", func(t *testing.T) { checkRunnersReports(t, true) })
+}
+
+func checkRunnersReports(t *testing.T, defersAudit bool) {
 	running := clustertest.Start(t, "shard_count=2")
-	_, errs := runTogether(t, running, [...]uint64{1, 1, 2}, t.Context(), nil)
+	_, errs := runTogether(t, running, [...]uint64{1, 1, 2}, defersAudit, t.Context(), nil)
 	for index, err := range errs {
 		if err == nil || !strings.Contains(err.Error(), "--seed") {
 			t.Errorf("runner %d: error is %v with different seeds, expected one that names --seed", index, err)
@@ -76,12 +82,15 @@ func TestRunnersReportTheWholeRun(t *testing.T) {
 			postingCount++
 		}
 	}
-	reports, errs := runTogether(t, running, [...]uint64{1, 1, 1}, t.Context(), nil)
+	reports, errs := runTogether(t, running, [...]uint64{1, 1, 1}, defersAudit, t.Context(), nil)
 	for index, report := range reports {
 		if errs[index] != nil {
 			t.Fatalf("runner %d: %v", index, errs[index])
 		}
 		requireCompleteFigures(t, report)
+		if report.IsAuditDeferred != defersAudit {
+			t.Errorf("runner %d: audit_deferred=%t, expected %t", index, report.IsAuditDeferred, defersAudit)
+		}
 		if first := reports[0]; report.ObligationsPosted != postingCount || report.Latency != first.Latency ||
 			report.ValueCleared != first.ValueCleared {
 			t.Errorf("runner %d: %d postings, latency=%v and value_cleared=%s; expected %d, %v and %s",
@@ -107,7 +116,7 @@ func TestRunFailsWhenARunnerIsLost(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	observer := trafficObserver{Observer: replay.NewProgressPrinter(t.Output()), onTraffic: cancel}
-	reports, errs := runTogether(t, clustertest.Start(t), [...]uint64{1, 1, 1}, ctx, observer)
+	reports, errs := runTogether(t, clustertest.Start(t), [...]uint64{1, 1, 1}, false, ctx, observer)
 	for index, err := range errs[:runnerCount-1] {
 		if reports[index] != nil || err == nil || !strings.Contains(err.Error(), "the runner at") {
 			t.Errorf("runner %d: report=%v and error %v, expected only an error that names a runner",

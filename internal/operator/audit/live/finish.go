@@ -47,6 +47,9 @@ func (f *Follower) Finish(ctx context.Context) (*Result, error) {
 
 // readToEnd keeps the order that Auditor.ObserveFinalState explains, across every part of the audit.
 func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
+	if err := f.synchronizeParts(ctx); err != nil {
+		return nil, err
+	}
 	readable, err := f.readLastOutcomes(ctx)
 	if err != nil {
 		return nil, err

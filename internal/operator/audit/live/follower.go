@@ -77,6 +77,8 @@ type Follower struct {
 	streamMutex     sync.Mutex
 	ledgers, shards []*streamPosition
 	growth          *taskGroup
+	// slowestPartTimeMS is the recorded time of the slowest stream in any part, while synchronizeParts runs.
+	slowestPartTimeMS atomic.Int64
 	// clusterID is that of a ledger's batches, or nil.
 	clusterID atomic.Pointer[string]
 }
@@ -91,6 +93,7 @@ func Follow(ctx context.Context, api *client.Client, auditor *audit.Auditor, opt
 		options.StreamClients = []*client.Client{api}
 	}
 	f := &Follower{api: api, auditor: auditor, options: options, startedAt: time.Now(), started: make(chan struct{})}
+	f.slowestPartTimeMS.Store(math.MaxInt64)
 	f.failure, f.fail = context.WithCancelCause(ctx)
 	f.events, f.outcomes = newTaskGroup(f.failure, f.fail), newTaskGroup(f.failure, f.fail)
 	f.growth = newTaskGroup(f.failure, f.fail)
@@ -146,7 +149,7 @@ func (f *Follower) addStreams(ledgerCount, shardCount int) {
 	for number := len(f.shards) + 1; number <= shardCount; number++ {
 		position := newStreamPosition()
 		f.shards = append(f.shards, position)
-		if !f.hasShard(number) {
+		if !hasShard(partition, number) {
 			position.markRemote()
 			continue
 		}

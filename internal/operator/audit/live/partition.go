@@ -5,10 +5,14 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
 )
+
+const partPollInterval = 100 * time.Millisecond
 
 // Exchange returns the value of every part of a divided audit, by index, once each has called
 // it. The messages that they forwarded before their call have then reached this part's auditor.
@@ -41,9 +45,40 @@ func (e Exchange) WaitForParts(ctx context.Context) error {
 }
 
 // hasShard gives the first shard to the last part, because the first ones have the busiest ledgers.
-func (f *Follower) hasShard(shard int) bool {
-	partition := f.auditor.GetConfig().Partition
+func hasShard(partition audit.Partition, shard int) bool {
 	return (shard+partition.Index)%max(partition.Count, 1) == 0
+}
+
+// synchronizeParts keeps the parts' streams of a Recording in step, as waitForSlowerStreams does within a part.
+// It returns when every part has read the history up to its own start.
+func (f *Follower) synchronizeParts(ctx context.Context) error {
+	if f.options.Exchange == nil || f.options.Recording == nil {
+		return nil
+	}
+	defer f.slowestPartTimeMS.Store(math.MaxInt64)
+	for {
+		timesMS, err := ExchangeValues(ctx, f.options.Exchange, f.getSlowestStreamTime())
+		if err != nil || slices.Min(timesMS) == math.MaxInt64 {
+			return err
+		}
+		f.slowestPartTimeMS.Store(slices.Min(timesMS))
+		if err := sleepFor(ctx, partPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// getSlowestStreamTime returns math.MaxInt64 if no active stream is behind the follower's start.
+func (f *Follower) getSlowestStreamTime() int64 {
+	f.streamMutex.Lock()
+	defer f.streamMutex.Unlock()
+	timeMS := int64(math.MaxInt64)
+	for _, position := range slices.Concat(f.ledgers, f.shards) {
+		if position.isBehind(f.startedAt.UnixMilli()) {
+			timeMS = min(timeMS, position.timeMS.Load())
+		}
+	}
+	return timeMS
 }
 
 // buildReport is Auditor.Finish across the parts.

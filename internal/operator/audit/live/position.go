@@ -63,7 +63,8 @@ func (f *Follower) waitForSlowerStreams(ctx context.Context, position *streamPos
 	isOld := f.options.Recording != nil || timeMS < f.startedAt.Add(-recentHistory).UnixMilli()
 	isSlower := func(other *streamPosition) bool { return other.isBehind(timeMS - maxLeadMS) }
 	return f.waitWhile(ctx, position, func() bool {
-		return isOld && (slices.ContainsFunc(f.ledgers, isSlower) || slices.ContainsFunc(f.shards, isSlower))
+		return isOld && (f.slowestPartTimeMS.Load() < timeMS-maxLeadMS ||
+			slices.ContainsFunc(f.ledgers, isSlower) || slices.ContainsFunc(f.shards, isSlower))
 	})
 }
 

@@ -54,13 +54,19 @@ func (r *Recording) AddAcknowledgement(ledger uint32, cursor uint64, write *pb.W
 	r.ledgers[ledger-1].addWrite(cursor, write)
 }
 
-// RecordOutcomes starts to read shardCount shards from their beginning, with Options.StreamClients
+// RecordOutcomes starts to read partition's share of shardCount shards from their beginning, with Options.StreamClients
 // and Options.OnStreamedOutcome. It calls fail if a stream ends before StopOutcomes.
-func (r *Recording) RecordOutcomes(ctx context.Context, fail context.CancelCauseFunc, shardCount int, options Options) {
+func (r *Recording) RecordOutcomes(
+	ctx context.Context, fail context.CancelCauseFunc, partition audit.Partition, shardCount int, options Options,
+) {
 	r.streams = newTaskGroup(ctx, fail)
 	for number := uint32(1); int(number) <= shardCount; number++ {
 		shard := &shardRecording{position: newStreamPosition()}
 		r.shards = append(r.shards, shard)
+		if !hasShard(partition, int(number)) {
+			shard.position.markRemote()
+			continue
+		}
 		r.streams.startTask(func(ctx context.Context) error {
 			return fmt.Errorf("record the outcomes of shard=%d: %w", number, shard.recordOutcomes(ctx, number, options))
 		})
