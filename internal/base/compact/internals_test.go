@@ -32,7 +32,7 @@ func TestShardsGrowAtDifferentSizes(t *testing.T) {
 		}
 		grownCount := 0
 		for number := range index.shards {
-			if slotCount := len(index.shards[number].slots); slotCount != slotCounts[number] {
+			if slotCount := len(index.shards[number].buckets); slotCount != slotCounts[number] {
 				slotCounts[number], grownCount = slotCount, grownCount+1
 			}
 		}

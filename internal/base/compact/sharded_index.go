@@ -13,26 +13,26 @@ func selectShard(hash uint64) uint64 {
 	return x * (4<<16 - x) * (1 << 16 * shardCount / 3) >> 48 % shardCount
 }
 
-// ShardedIndex is a HashIndex for millions of elements. It needs all 64 bits of a hash. The zero value is ready.
+// ShardedIndex is a BucketIndex for millions of elements. It needs all 64 bits of a hash. The zero value is ready.
 type ShardedIndex struct {
-	shards [shardCount]HashIndex
+	shards [shardCount]BucketIndex
 }
 
-func (s *ShardedIndex) getShard(hash uint64) *HashIndex { return &s.shards[selectShard(hash)] }
+func (s *ShardedIndex) getShard(hash uint64) *BucketIndex { return &s.shards[selectShard(hash)] }
 
-// Insert is HashIndex.Insert.
+// Insert is BucketIndex.Insert.
 func (s *ShardedIndex) Insert(hash uint64, index int32) { s.getShard(hash).Insert(hash, index) }
 
-// Remove is HashIndex.Remove.
+// Remove is BucketIndex.Remove.
 func (s *ShardedIndex) Remove(hash uint64, index int32) { s.getShard(hash).Remove(hash, index) }
 
-// Find is HashIndex.Find.
+// Find is BucketIndex.Find.
 func (s *ShardedIndex) Find(hash uint64) iter.Seq[int32] { return s.getShard(hash).Find(hash) }
 
-// FindFirst is HashIndex.FindFirst.
+// FindFirst is BucketIndex.FindFirst.
 func (s *ShardedIndex) FindFirst(hash uint64) int32 { return s.getShard(hash).FindFirst(hash) }
 
-// Prefetch is HashIndex.Prefetch.
+// Prefetch is BucketIndex.Prefetch.
 func (s *ShardedIndex) Prefetch(prefetcher *Prefetcher, hash uint64) {
 	s.getShard(hash).Prefetch(prefetcher, hash)
 }

@@ -63,7 +63,7 @@ func (e *idEntry) getRecord() machine.IDRecord {
 // idMemtable holds the latest IDs, one version of each. The zero value is ready.
 type idMemtable struct {
 	entries []idEntry
-	index   compact.HashIndex
+	index   compact.BucketIndex
 }
 
 // findEntry returns the entry of key, or nil. hash is key.getHash().

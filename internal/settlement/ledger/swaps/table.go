@@ -28,7 +28,9 @@ type Table struct {
 	legs    compact.SharedSlab[Leg]
 	texts   compact.SharedText
 
-	submissionIndex, hashlockIndex compact.HashIndex
+	submissionIndex compact.BucketIndex
+	// hashlockIndex keeps the order of arrival, because a swap from history may have the hashlock of an open one.
+	hashlockIndex compact.HashIndex
 }
 
 // GetSwap returns the record at index for reading.

@@ -48,7 +48,7 @@ type tombstoneBucket struct {
 	// tombstones only grows, so a snapshot may share it.
 	tombstones []byte
 	// endedIndex has the tombstones without a claimed leg. They are few, so a probe seldom misses the cache.
-	claimedIndex, endedIndex compact.HashIndex
+	claimedIndex, endedIndex compact.BucketIndex
 }
 
 func (s *TombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
@@ -99,14 +99,14 @@ func (b *tombstoneBucket) addTombstone(key *tombstoneKey, claimedLegs uint8) {
 		binary.LittleEndian.Uint64(key[7:])>>8|uint64(claimedLegs)<<56)
 }
 
-// findTombstone returns the tombstone of key in one of the bucket's indexes, or nil.
-func (b *tombstoneBucket) findTombstone(index *compact.HashIndex, key *tombstoneKey) []byte {
+// findTombstone returns the oldest tombstone of key in one of the bucket's indexes, or nil.
+func (b *tombstoneBucket) findTombstone(index *compact.BucketIndex, key *tombstoneKey) (oldest []byte) {
 	for position := range index.Find(key.getHash()) {
-		if tombstone := b.tombstones[int(position)*tombstoneBytes:]; tombstoneKey(tombstone) == *key {
-			return tombstone
+		if tombstone := b.tombstones[int(position)*tombstoneBytes:]; tombstoneKey(tombstone) == *key && len(tombstone) > len(oldest) {
+			oldest = tombstone
 		}
 	}
-	return nil
+	return oldest
 }
 
 // findClaimedLegs returns a bit for the index of each claimed leg of a swap, or 0 without a tombstone.
