@@ -19,6 +19,20 @@ The bytes of keys are from one run each of `tiered --rate 90000 --skew 0.95 --du
 **For IDs this mostly postpones.** I expected a wider merge to save a write for good. But a busy ledger already wrote an ID only about 3 times, so the lasting gains are the even rate and 0 to 15%.
 In a run of 90 to 150 s at full size, only ledger 1 still merges. I estimate 100 bytes less for a posting there, from keys and IDs together; that was not measured.
 
+## The cost of more runs
+
+The benchmark's filters fit the processor's cache, and so it understated that cost. On 24 machines at 1.1 million postings/s, screening the posts' IDs took 0.34 cores on each replica of ledger 1, or 1 us for a post, beside its apply loop.
+Two thirds were loads that a prefetch should have covered. The screen prefetched 8 keys in every filter; it now prefetches 256 keys in one filter at a time.
+
+| 24 filters of 5 MB, ns for one probe, three runs | |
+|---|---|
+| 8 keys in every filter | 24.5, 24.9, 24.8 |
+| One filter at a time, without prefetches; with a pass of plain loads first (prototypes, two runs) | 34.0, 32.5; 19.4, 22.5 |
+| One filter at a time, 16 and 32 prefetches (prototypes, two runs) | 21.6, 21.2; 14.6, 13.8 |
+| One filter at a time, 256 prefetches (chosen) | 11.5, 9.7, 10.7 |
+
+That is 2.3 times as fast, for about 1.6 times as many runs. My guess is that probes of one filter share its address translations; this machine has no counters to confirm it.
+
 ## Not chosen
 
 | Option | Why not |

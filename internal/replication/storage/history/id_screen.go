@@ -7,8 +7,9 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// screenedKeyCount keys are prefetched together, in each filter.
-const screenedKeyCount = 8
+// screenedBlockCount blocks are prefetched together, from as few filters as possible. Blocks of many filters for each
+// key took three times as long; see journal/decisions/merge-bytes.md.
+const screenedBlockCount = 256
 
 // idSources covers every used ID, so that the applying goroutine can rule out a key without History.mutex. A lock
 // would wait for all of its outstanding stores. Flushes and merges only move IDs, so the lists stay complete until that
@@ -59,20 +60,28 @@ func (s *idSources) mayContain(key idKey) bool {
 func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
 	prefetcher := new(compact.Prefetcher)
 	runs := h.screenMemtables(keys, mayBeUsed, prefetcher)
-	for first := 0; first < len(keys)+screenedKeyCount; first += screenedKeyCount {
-		for index := first; index < min(first+screenedKeyCount, len(keys)); index++ {
-			keyProbe := newIDKey(keys[index]).getProbe()
-			for _, source := range runs {
-				compact.Prefetch(prefetcher, source.filter.getBlock(keyProbe))
-			}
+	for first := 0; first < len(keys); first += screenedBlockCount {
+		batch := keys[first:min(first+screenedBlockCount, len(keys))]
+		for group := range slices.Chunk(runs, screenedBlockCount/len(batch)) {
+			screenRuns(group, batch, mayBeUsed[first:], prefetcher)
 		}
-		prefetcher.Flush()
-		for index := max(first-screenedKeyCount, 0); index < min(first, len(keys)); index++ {
-			keyProbe := newIDKey(keys[index]).getProbe()
-			for _, source := range runs {
-				if source.filter.testFirstWords(keyProbe) != 0 && source.filter.mayContain(keyProbe) {
-					mayBeUsed[index] = true
-				}
+	}
+}
+
+// screenRuns sets the element of mayBeUsed for each key that a filter of runs may contain.
+func screenRuns(runs []*idRun, keys []machine.IDKey, mayBeUsed []bool, prefetcher *compact.Prefetcher) {
+	for _, run := range runs {
+		source := run.filter
+		for index := range keys {
+			compact.Prefetch(prefetcher, source.getBlock(newIDKey(keys[index]).getProbe()))
+		}
+	}
+	prefetcher.Flush()
+	for _, run := range runs {
+		source := run.filter
+		for index := range keys {
+			if keyProbe := newIDKey(keys[index]).getProbe(); source.testFirstWords(keyProbe) != 0 && source.mayContain(keyProbe) {
+				mayBeUsed[index] = true
 			}
 		}
 	}
