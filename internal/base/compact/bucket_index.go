@@ -6,7 +6,7 @@ import (
 )
 
 // BucketIndex is a HashIndex for unique keys. It visits the indexes of one hash in an order that may differ between
-// replicas, and takes a third more memory. In return, an operation selects its slot without a loop whose end the
+// replicas, and takes a tenth more memory. In return, an operation selects its slot without a loop whose end the
 // processor mispredicts. All of the low 32 bits of a hash must be well distributed. The zero value is ready.
 // See journal/decisions/apply-cost.md.
 type BucketIndex struct {
@@ -16,8 +16,8 @@ type BucketIndex struct {
 
 const (
 	bucketSlotCount, minBucketCount = 7, 8
-	// An index grows beyond maxBucketLoad elements for each bucket, at which one bucket in twenty has overflowed.
-	maxBucketLoad = 4
+	// An index grows once maxLoadPercent of its slots are used, when one bucket in eight has overflowed.
+	maxLoadPercent = 70
 	// The control word of a bucket has a byte for each slot, which is 0 if that is empty, and otherwise the result of getTag.
 	slotLowBits, slotHighBits = 0x0001010101010101, 0x0080808080808080
 	// Its last byte counts the elements that have passed the bucket because it was full. It stays at maxOverflowCount.
@@ -61,7 +61,7 @@ func (x *BucketIndex) getBucket(hash uint32, distance int) *hashBucket {
 
 // Reserve makes room for count elements in an empty index.
 func (x *BucketIndex) Reserve(count int) {
-	x.buckets = make([]hashBucket, max(1<<bits.Len(uint(count/maxBucketLoad)), minBucketCount))
+	x.buckets = make([]hashBucket, max(1<<bits.Len(uint(100*count/(maxLoadPercent*bucketSlotCount))), minBucketCount))
 }
 
 // IsEmpty reports whether the index has no element.
@@ -70,7 +70,7 @@ func (x *BucketIndex) IsEmpty() bool { return x.count == 0 }
 // Insert adds an index that is not present.
 func (x *BucketIndex) Insert(hash uint64, index int32) {
 	x.count++
-	if x.count > maxBucketLoad*len(x.buckets) {
+	if 100*x.count > maxLoadPercent*bucketSlotCount*len(x.buckets) {
 		x.growBuckets()
 	}
 	x.fillSlot(uint32(hash), index)
