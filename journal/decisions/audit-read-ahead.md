@@ -11,5 +11,6 @@ The checks still see the blocks in order, so they and their first error are unch
 
 Verifying ledgers concurrently was not built: ledger 1 has a third of the day, which would bound the gain at three times. `day verify` still reads one block at a time, because an export's directory is not safe for concurrent use.
 
-The bound from round trips is now 32 times as high, so one goroutine's checks should be the limit. That is computed; the rate on separate machines was not measured again.
+On one machine, a whole `cervane audit` of 560,000 postings and their closed day of 121 MB took 10.3 and 10.1 s, alternating with 17.0 and 14.2 s before. It shared three cores with the cluster.
+The bound from round trips is now 32 times as high. That is computed: this machine's kernel has no `netem`, and the rate on separate machines was not measured again.
 `TestBlocksAreReadConcurrentlyAndVisitedInOrder` counts the round trips on a simulated clock.
