@@ -110,6 +110,9 @@ func (t *failoverTransport) startExchange(request *http.Request) (call *exchange
 func (t *failoverTransport) runExchange(call *exchange, request *http.Request, body io.ReadCloser) (*http.Response, error) {
 	ctx, target, routed := request.Context(), *request.URL, *request
 	target.Host = call.connection.address
+	if call.ownsConnection && request.GetBody == nil {
+		body = &envelopeReader{ReadCloser: body}
+	}
 	routed.URL, routed.Host, routed.Body = &target, target.Host, &requestBody{ReadCloser: body, exchange: call}
 	if strings.HasPrefix(path.Base(target.Path), "Stream") {
 		call.expectProgress()
