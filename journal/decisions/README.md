@@ -100,6 +100,7 @@
 - [Permissions and a second operator](permissions-and-approvals.md)
 - [The planning goroutine at 420,000 postings a second](planning-goroutine.md)
 - [Hints of admitted posts](post-hints.md)
+- [A posting's path outside the ledgers](posting-path.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)
 - [When a replica is ready](readiness.md)
 - [Repeating the writes that a restore undoes](reapplied-writes.md)
