@@ -119,7 +119,8 @@ func (f *Finder) startTakenCycles(records []cycleRecord) {
 			for hopIndex := range int(record.HopCount) {
 				change := record.holdNewLeg(getHop(hopIndex))
 				change.debt, change.owed = 0, change.owed+change.debt
-				f.applyLegChange(record.getDebt(hopIndex), change)
+				// An ample payer stays funded, so the graph needs no update.
+				f.changeFigures(record.getDebt(hopIndex), &change)
 			}
 			f.cycles.addRecord(record)
 		}

@@ -111,13 +111,18 @@ func (f *Finder) runTasks(taskCount, expectedScanCount int, run func(w *worker, 
 	})
 }
 
-// runOnEach calls run for every worker concurrently, the first on this goroutine, and waits for them.
+// runOnEach calls run for every worker concurrently, and waits for them.
 func runOnEach(workers []*worker, run func(*worker)) {
+	if len(workers) == 1 {
+		run(workers[0])
+		return
+	}
+	// Go keeps the newest goroutine for this thread. Another thread takes it only after a sleep, which timer slack
+	// extends to a millisecond, and wakes no further thread meanwhile. So this thread runs it, as the first worker.
 	var running sync.WaitGroup
-	for _, w := range workers[1:] {
+	for _, w := range slices.Backward(workers) {
 		running.Go(func() { run(w) })
 	}
-	run(workers[0])
 	running.Wait()
 }
 
