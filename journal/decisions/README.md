@@ -21,7 +21,7 @@
 - [The CPU time of the columnar codecs](codec-cpu-time.md)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
-- [Commits without a common lock](concurrent-commits.md)
+- [The planning goroutine at 1.1 million postings a second](concurrent-commits.md)
 - [A confirmation stores bounds](confirmed-debts.md)
 - [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
@@ -106,6 +106,7 @@
 - [Repeating the writes that a restore undoes](reapplied-writes.md)
 - [Relays around a cut link](relays.md)
 - [Netting the debts of a value date](released-debts.md)
+- [Only the first posting of a debt ends its window](repeated-postings.md)
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)

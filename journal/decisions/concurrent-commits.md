@@ -1,6 +1,44 @@
-# Commits without a common lock
+# The planning goroutine at 1.1 million postings a second
 
 ## Problem
 
-Workers searched in parallel and committed under one spin lock. On a cluster at 420,000 postings/s of `tiered`, that lock took 6 to 17% of the active finder's CPU time.
-In `bench/netting` at 1.1 million postings/s on 7 workers, it took 2.4 s beside 0.6 s of commits.
+1.1 million postings/s of `tiered` leave 0.9 us for each. On a cluster at 420,000, the goroutine was 55-70% busy, and spinning for the one commit lock took 6 to 17% of the active finder's CPU time.
+`bench/netting -time-factor 1` now charges each step's wall time, so it shows a backlog. At 1.1 million on 7 workers, a posting took 0.60 us of the goroutine and 2.2 us of CPU time:
+
+| Stage | Wall time, ns | Why |
+|---|---|---|
+| Following cycles, and then changing figures | 86 + 70 | One after the other |
+| The window and linking | 230 | Half of it is serial |
+| Sweeps | 190 | The commit lock was held for most of that, and workers spun for 550 ns of CPU time |
+
+## Changes
+
+The runs resumed from the ledgers' state at second 20, on a machine with a load average of 40 to 130. Each figure is from one or two runs, and wall times vary by a fifth.
+
+| Change | Gain alone |
+|---|---|
+| [Only the posting that makes a debt positive links it](repeated-postings.md) | 6% fewer legs; linking takes 0.83 instead of 0.95-1.13 s |
+| **A lock for each payer.** It guards the payer's accounts, debts and arcs. A cycle whose payers have mandates and cover their debts changes nothing else, and is numbered after the step. Other cycles also take a common lock. Emptied debts stay in their hash tables until then | Committing took 0.8 instead of 3.0 s of CPU time. Its wall time did not fall in that run, in which the trees took longer |
+| [Distances to the hubs](hub-distances.md) | A quarter of the sweeps' time |
+| Workers change the figures of a ledger while the next one's cycles are followed. A ledger with a rare event, and a market with a participant that locks for itself, keep the two stages apart | Applying: 126 and 137 instead of 179 and 172 ns |
+| Half as many workers for events and links | 4% less CPU time, and no longer steps, in three runs at 540,000 |
+| The planning goroutine starts every worker and waits. Go had kept the last one for its thread, and another thread took that only after a sleep, which a node's timer slack extends to 1 ms | 525 and 536 instead of 573 and 574 ns |
+
+## What failed, or was not built
+
+| Attempt | Result |
+|---|---|
+| Prefetching the output of the following stage, the postings that leave the window, or one batch ahead | Nothing in two or three runs each. Undone |
+| Finding a leg's hop without a branch, which had 9% of the goroutine's samples on a cluster | Nothing. Undone |
+| Steps of 20 or 30 ms | 5 to 20% less wall time, for more latency. A finder that is behind takes longer steps anyway, so its busy share overstates its load |
+| Sweeps wholly beside the events, on a copy with amounts | Reasoned about again. Each wrong prediction of the arc that a cycle empties delays other cycles by a sweep, and 1% of them set the p99 |
+| Following cycles on the ledgers' workers | Reasoned about. Each record would move between cores up to 16 times, for the same wall time as the overlap |
+| An incremental snapshot | Copying the graph is 2% of the goroutine's time |
+
+## What stands in the way
+
+On 24 machines at 1.1 million postings/s, before the last change, the goroutine was 72-100% busy with 50 to 75 steps a second. No backlog formed: its 200,000 to 530,000 pending searches are the window and the next sweep.
+Ledger 1's loop was at 100%. Of its 0.73 us for a posting, following cycles took 0.15, the serial part of the window and linking 0.18, the parallel part of linking 0.15 and sweeps 0.1.
+
+One worker needs only 0.95 us in all, and seven need 1.45 us of CPU time to halve that. The stages divide the state differently, so its lines move between cores, and a parallel stage lasts only 1 to 3 ms, of which a woken thread
+misses a part. Threads that each own a part of the state for good would avoid both. The standby takes 0.65 us, a third of it to remove arcs on one goroutine.

@@ -44,6 +44,7 @@ type posting struct {
 	hasNeighbor bool
 	// isRepeated is true if the debt was positive before. It then is in the graph, or enters it with an earlier
 	// posting, so this one links nothing. It is set when the posting leaves its ledger's queue.
+	// See journal/decisions/repeated-postings.md.
 	isRepeated bool
 	// amount is 0 once a cycle of equal amounts has taken it.
 	amount int64
