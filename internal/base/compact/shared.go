@@ -23,11 +23,13 @@ type SharedArray[T any] struct {
 	length int32
 	// capturedLength is the greatest length of a View that may be open. No View reads the elements from it on.
 	capturedLength int32
-	// generation counts captures, and loggedSets is parallel to chunks.
-	generation    uint64
-	loggedSets    []loggedSet
-	lastPage      *undoPage[T]
-	openViewCount *atomic.Int32
+	// generation counts captures. loggedSets and loggedGenerations are parallel to chunks. They are separate, so that the
+	// generations stay in the cache.
+	generation        uint64
+	loggedSets        []loggedSet
+	loggedGenerations []uint64
+	lastPage          *undoPage[T]
+	openViewCount     *atomic.Int32
 }
 
 type sharedChunk[T any] struct {
@@ -40,11 +42,8 @@ func (c sharedChunk[T]) getElement(index int32) *T {
 	return (*T)(unsafe.Add(unsafe.Pointer(c.first), uintptr(index&(sharedChunkSize-1))*unsafe.Sizeof(*c.first)))
 }
 
-// loggedSet has a bit for each element of a chunk that was added to the undo log in generation.
-type loggedSet struct {
-	generation uint64
-	words      [sharedChunkSize / 64]uint64
-}
+// loggedSet has a bit for each element of a chunk that was added to the undo log in the chunk's logged generation.
+type loggedSet [sharedChunkSize / 64]uint64
 
 // GetLength returns the number of elements.
 func (a *SharedArray[T]) GetLength() int32 { return a.length }
@@ -63,11 +62,10 @@ func (a *SharedArray[T]) Modify(index int32) *T {
 }
 
 func (a *SharedArray[T]) logElement(index int32) {
-	logged := &a.loggedSets[index>>sharedChunkBits]
-	if logged.generation != a.generation {
-		*logged = loggedSet{generation: a.generation}
+	if generation := &a.loggedGenerations[index>>sharedChunkBits]; *generation != a.generation {
+		a.loggedSets[index>>sharedChunkBits], *generation = loggedSet{}, a.generation
 	}
-	word, bit := &logged.words[uint32(index)%sharedChunkSize/64], uint64(1)<<(uint32(index)%64)
+	word, bit := a.getLoggedWord(index), uint64(1)<<(uint32(index)%64)
 	switch {
 	case *word&bit != 0:
 	case a.openViewCount.Load() == 0:
@@ -76,6 +74,10 @@ func (a *SharedArray[T]) logElement(index int32) {
 		*word |= bit
 		a.lastPage = a.lastPage.appendValue(index, a.Get(index))
 	}
+}
+
+func (a *SharedArray[T]) getLoggedWord(index int32) *uint64 {
+	return &a.loggedSets[index>>sharedChunkBits][uint32(index)%sharedChunkSize/64]
 }
 
 // Append adds element and returns its index.
@@ -90,7 +92,7 @@ func (a *SharedArray[T]) Extend() (index int32, element *T) {
 	index = a.length
 	if int(index>>sharedChunkBits) == len(a.chunks) {
 		a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0]})
-		a.loggedSets = append(a.loggedSets, loggedSet{})
+		a.loggedSets, a.loggedGenerations = append(a.loggedSets, loggedSet{}), append(a.loggedGenerations, 0)
 	}
 	a.length = index + 1
 	return index, a.Modify(index)
@@ -136,6 +138,13 @@ func (s *SharedSlab[T]) Prefetch(prefetcher *Prefetcher, index int32) {
 	PrefetchWhole(prefetcher, s.array.Get(index))
 }
 
+// PrefetchUndoState queues what Modify reads beside the element at index while a View is open.
+func (s *SharedSlab[T]) PrefetchUndoState(prefetcher *Prefetcher, index int32) {
+	if index < s.array.capturedLength {
+		Prefetch(prefetcher, s.array.getLoggedWord(index))
+	}
+}
+
 // Capture is SharedArray.Capture.
 func (s *SharedSlab[T]) Capture() *View[T] { return s.array.Capture() }
 
@@ -173,6 +182,7 @@ func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
 func (s *SharedSlab[T]) PrefetchReused(prefetcher *Prefetcher, skippedCount int) {
 	if position := len(s.freeIndexes) - 1 - skippedCount; position >= 0 {
 		PrefetchBounds(prefetcher, s.array.Get(s.freeIndexes[position]))
+		s.PrefetchUndoState(prefetcher, s.freeIndexes[position])
 	} else {
 		s.array.PrefetchTail(prefetcher, -1-position)
 	}

@@ -83,6 +83,7 @@ func (p *Pipeline) ClearLists() {
 func (p *Pipeline) prefetchNode(partition *Partition, index int32) {
 	if index != compact.None {
 		compact.Prefetch(p.Prefetcher, partition.obligations.records.Get(index))
+		partition.obligations.records.PrefetchUndoState(p.Prefetcher, index)
 	}
 }
 
@@ -90,6 +91,7 @@ func (p *Pipeline) prefetchNode(partition *Partition, index int32) {
 func (p *Pipeline) startObligation(partition *Partition, index int32) {
 	if index != compact.None {
 		compact.PrefetchBounds(p.Prefetcher, partition.obligations.records.Get(index))
+		partition.obligations.records.PrefetchUndoState(p.Prefetcher, index)
 		p.obligations = append(p.obligations, debtItem{partition, uint64(index)})
 	}
 }
@@ -104,6 +106,7 @@ func isMostlyPaid(owner *Pair, amount int64) bool {
 func (p *Pipeline) startSubtree(partition *Partition, root int32) {
 	if root != compact.None {
 		compact.PrefetchBounds(p.Prefetcher, partition.obligations.records.Get(root))
+		partition.obligations.records.PrefetchUndoState(p.Prefetcher, root)
 		p.subtrees = append(p.subtrees, debtItem{partition, uint64(root)})
 	}
 }
