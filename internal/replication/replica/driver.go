@@ -227,10 +227,6 @@ func (n *Node) runSnapshots() {
 // takeSnapshot writes a snapshot if the pacer has admitted one, the Core requires one or isForced is set, and
 // compacts the log. A failure stops the member.
 func (n *Node) takeSnapshot(isForced bool) {
-	if isForced {
-		n.forcedSnapshotCount.Add(1)
-		defer n.forcedSnapshotCount.Add(-1)
-	}
 	n.snapshotMutex.Lock()
 	defer n.snapshotMutex.Unlock()
 	var previousIndex uint64
@@ -248,23 +244,14 @@ func (n *Node) takeSnapshot(isForced bool) {
 		return
 	}
 	startedAt := time.Now()
-	n.throttle, n.replacedSnapshotIndex = newSnapshotThrottle(&n.stages.apply), previousIndex
-	// The stage's busy time excludes the pauses.
-	defer func() { n.stages.snapshot.FinishStep(startedAt.Add(n.throttle.pausedTime)) }()
+	defer n.stages.snapshot.FinishStep(startedAt)
 	if err := commit(); err != nil {
 		n.cancel(fmt.Errorf("write snapshot: %w", err))
 		return
 	}
-	n.WithState(func() { n.pacer.snapshotTime = time.Since(startedAt) - n.throttle.pausedTime })
+	n.WithState(func() { n.pacer.snapshotTime = time.Since(startedAt) })
 	n.metrics.countSnapshot("taken")
 	n.compactLog(previousIndex)
-}
-
-// throttleSnapshot does not delay a snapshot that anything awaits, or the one that a new group writes before its start.
-func (n *Node) throttleSnapshot() {
-	if n.throttle != nil && n.forcedSnapshotCount.Load() == 0 && n.minSnapshotIndex.Load() <= n.replacedSnapshotIndex && n.ctx.Err() == nil {
-		n.throttle.pauseAfterStep()
-	}
 }
 
 // compactLog follows a snapshot that has replaced the one at previousIndex. The caller holds snapshotMutex.

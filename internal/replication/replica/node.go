@@ -93,11 +93,6 @@ type Node struct {
 	snapshotDue chan struct{}
 	// minSnapshotIndex is the last core.Output.MinSnapshotIndex.
 	minSnapshotIndex atomic.Uint64
-	// forcedSnapshotCount calls of takeSnapshot with isForced are running or waiting.
-	forcedSnapshotCount atomic.Int32
-	// throttle is that of the last snapshot, which replaces the one at replacedSnapshotIndex. snapshotMutex guards both.
-	throttle              *snapshotThrottle
-	replacedSnapshotIndex uint64
 }
 
 // Start opens the data directory, restores the state machine and starts the
@@ -176,15 +171,14 @@ func (n *Node) openStorage() (err error) {
 		return err
 	}
 	n.applier, err = core.NewApplier(core.ApplierConfig{
-		StateMachine:       config.StateMachine,
-		Migration:          config.Migration,
-		MaxVersion:         machine.NewestVersion,
-		OnApplied:          config.Hooks.OnApplied,
-		OnLeadership:       config.Hooks.OnLeadership,
-		OnSettings:         config.Hooks.OnSettings,
-		OnWitnessed:        config.OnWitnessedCommits,
-		GetTime:            func() time.Duration { return time.Since(n.startedAt) },
-		AfterSnapshotWrite: n.throttleSnapshot,
+		StateMachine: config.StateMachine,
+		Migration:    config.Migration,
+		MaxVersion:   machine.NewestVersion,
+		OnApplied:    config.Hooks.OnApplied,
+		OnLeadership: config.Hooks.OnLeadership,
+		OnSettings:   config.Hooks.OnSettings,
+		OnWitnessed:  config.OnWitnessedCommits,
+		GetTime:      func() time.Duration { return time.Since(n.startedAt) },
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)

@@ -75,8 +75,6 @@ type ApplierConfig struct {
 	OnWitnessed func(commits []*pb.GroupCommit)
 	// GetTime reads a monotonic clock, by which a leader measures its commands. It may be nil.
 	GetTime func() time.Duration
-	// AfterSnapshotWrite follows each write of a snapshot's state, on the goroutine of its commit. It may be nil.
-	AfterSnapshotWrite func()
 	// SnapshotBytes is the size of the entries after which a snapshot of a state
 	// of up to baseStateBytes is due. It is scaled with a larger state.
 	SnapshotBytes int64
@@ -323,7 +321,7 @@ func (a *Applier) BeginSnapshot() (commit func() error) {
 			if err := writeSnapshotHeader(writer, position); err != nil {
 				return err
 			}
-			counter := &countingWriter{writer: writer, afterWrite: a.config.AfterSnapshotWrite}
+			counter := &countingWriter{writer: writer}
 			err := writeState(counter)
 			a.stateBytes.Store(counter.byteCount)
 			return err
@@ -332,15 +330,11 @@ func (a *Applier) BeginSnapshot() (commit func() error) {
 }
 
 type countingWriter struct {
-	writer     io.Writer
-	byteCount  int64
-	afterWrite func()
+	writer    io.Writer
+	byteCount int64
 }
 
 func (w *countingWriter) Write(data []byte) (int, error) {
-	if w.afterWrite != nil {
-		defer w.afterWrite()
-	}
 	w.byteCount += int64(len(data))
 	return w.writer.Write(data)
 }
