@@ -75,6 +75,22 @@ about a third of it, beside the gRPC path that release 0.5.0 needs. So it could 
 
 These are computed from the profiles at 420,000 postings/s. The outcome tracker sees only submitted cycles, and none that a finder finds.
 
+## Refusals below the capacity
+
+On 24 machines at 1.1 million postings/s, the gateway of ledger 1 refused 8% of its writes, and at either rate the first 12 s had a p99 of 2.5 to 4 s. The ledger's leader refused in only four
+of the first 45 seconds. Most other refusals came in or after a second in which that gateway's netting delay rose, so the likely source is the posting limiter. No counter tells the sources apart.
+
+- At the start, the delay passed the limiter's threshold in the second second. Its throughput was an average over 2 s, in the first of which nothing can have been processed. It then admitted a third of the load.
+- Later, one runner sent nothing to ledger 1 for up to 2 s, without any refusal or lag, and then twice its rate. In the limiter's model such a catch-up ends as early as the capacity allows.
+
+| Option | In the model, with a stall of 0.4 s one second after a cold start | `posting-overload` on four cores, alternating: the worst second |
+|---|---|---|
+| Before | The longest latency is 1.41 s | 2,883; 2,795; 2,597 ms |
+| A congestion's first 2 s use the best throughput of any recent second | 1.23 s | 2,825; 3,707; 3,583 ms. Undone |
+| **The throughput counts from the first processed posting** | Under 1.25 s, which is the usual latency and the stall | Not run: it acts only in a load's first seconds |
+
+The chosen change has not run on separate machines.
+
 ## The p99 of `bursts`
 
 [Admission by capacity](admission-by-capacity.md) had left it 2 to 6% above release 0.5.0's. That did not repeat. These are `bursts --rate 8000 --duration 21s --defer-audit` with three

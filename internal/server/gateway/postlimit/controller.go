@@ -121,6 +121,15 @@ func (c *controller) findSampleOfAge(maxAge time.Duration) sample {
 // measureThroughput returns the postings processed in a second, between two ages. It is 0 without two samples.
 func (c *controller) measureThroughput(firstAge, lastAge time.Duration) float64 {
 	first, last := c.findSampleOfAge(firstAge), c.findSampleOfAge(lastAge)
+	// Nothing is processed for one delay after a cold start, which says nothing about the capacity.
+	for _, early := range c.samples {
+		if early.processedCount > c.samples[0].admittedCount {
+			break
+		}
+		if early.time.After(first.time) {
+			first = early
+		}
+	}
 	if !last.time.After(first.time) {
 		return 0
 	}

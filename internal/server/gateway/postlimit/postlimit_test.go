@@ -224,3 +224,27 @@ func TestLimitEndsSoonAfterAStall(t *testing.T) {
 		})
 	}
 }
+
+// The client resends what is refused, and its latency counts from its schedule.
+func TestStallAfterAColdStartLeavesNoBacklogInTheClient(t *testing.T) {
+	t.Parallel()
+	const offeredRate, firstStalledStep, stalledStepCount = capacity * 7 / 10, stepsPerSecond, 40
+	// That is the usual latency and the stall.
+	const expectedLatency = 1250 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		model := &clusterModel{readRate: capacity, settleDuration: 400 * time.Millisecond}
+		limiters, maxLatency := startLimiters(t, model, 1), time.Duration(0)
+		for step := range 10 * stepsPerSecond {
+			if model.settleRate = capacity; step >= firstStalledStep && step < firstStalledStep+stalledStepCount {
+				model.settleRate = 0
+			}
+			dueCount := (step + 1) * offeredRate / stepsPerSecond
+			model.runStep(t, limiters, min((dueCount-getEarlierCount(model.admittedCounts, 0))*stepsPerSecond, 2*offeredRate))
+			maxLatency = max(maxLatency, time.Duration(dueCount-model.settledCount)*time.Second/offeredRate)
+			time.Sleep(stepDuration)
+		}
+		if maxLatency > expectedLatency {
+			t.Errorf("max_latency=%s, expected at most %s", maxLatency, expectedLatency)
+		}
+	})
+}
