@@ -50,7 +50,7 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 20 | stated limit | Impossible; has a test |
 | 21 | partly fixed | A token's expiry during the call; not a revocation or a lasting overload |
 | 22 | not fixed | No new attempt; the only rule left refuses every client without a cluster ID |
-| 23 | partly fixed | No jump or standstill, and a large step is ignored for an hour; a lasting one is followed by a tenth |
+| 23 | partly fixed | No jump or standstill; a lasting step is followed by a tenth |
 | 24 | fixed | A paying cut-off waits for open legs |
 | 25 | partly fixed | Half-paid trades and excesses over provider limits are found; untimed outcomes, checkpoints and losses are listed |
 | 26 | fixed | The proposed command has `--due WHEN` |

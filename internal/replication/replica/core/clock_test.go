@@ -62,13 +62,22 @@ func TestBriefStepOfMostClocksLeavesNoLead(t *testing.T) {
 	}
 }
 
-func TestLargeStepOfEveryClockIsIgnoredAtFirst(t *testing.T) {
-	for _, step := range []time.Duration{wrongClockError, time.Minute, -time.Minute} {
-		g := startRecordingGroup(t)
-		g.wallErrors = [3]time.Duration{step, step, step}
-		g.now += largeStepDelay - time.Minute
+// Groups that followed a correction at different rates would drift apart, and refuse their common cycles.
+func TestRestartDoesNotDelayACorrection(t *testing.T) {
+	const step, duration = 8 * time.Hour, 2 * time.Hour
+	g := startRecordingGroup(t)
+	g.wallErrors = [3]time.Duration{step, step, step}
+	steppedAt := g.now
+	for id := range uint64(4) {
+		g.now += duration
 		g.runFor(3 * time.Second)
-		g.expectTimeError(idleInterval + 10*testStep)
+		g.restartMembers(1+id%3, 1+(id+1)%3)
+		g.runFor(3 * time.Second)
+	}
+	leader, _ := g.getRoles()
+	gain := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - testEpoch - g.now
+	if expected := (g.now - steppedAt) / clockSlewDivisor; (gain - expected).Abs() > 5*time.Second {
+		t.Errorf("the group's time has gained %s, expected %s", gain, expected)
 	}
 }
 
@@ -97,7 +106,6 @@ func TestLastingStepOfEveryClockIsFollowedInTheEnd(t *testing.T) {
 	const step = maxClockStep + time.Second
 	g := startGroup(t, Config{})
 	g.wallErrors = [3]time.Duration{step, step, step}
-	g.now += largeStepDelay
 	g.runFor(3 * time.Second)
 	g.expectTimeError(time.Second)
 	g.now += clockSlewDivisor * step

@@ -55,7 +55,7 @@ func TestKnownIssueSlowFollowerOfALargeGroupStaysReady(t *testing.T) {
 func TestKnownIssueLastingStepOfMostClocksLeavesNoLead(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError}
-	g.now += 2 * largeStepDelay
+	g.now += 2 * time.Hour
 	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
 }
 

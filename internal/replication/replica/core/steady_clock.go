@@ -3,39 +3,35 @@ package core
 import "time"
 
 const (
-	// maxClockStep is the largest step of a wall clock that is followed without a delay. It equals the largest max_clock_skew.
+	// maxClockStep is the largest difference between wall clocks that count as agreeing. It equals the largest max_clock_skew.
 	maxClockStep = 30 * time.Second
-	// largeStepDelay is the time for which a larger step is ignored, so that a wrong time source can be repaired.
-	largeStepDelay = time.Hour
-	// A step is followed by 1/clockSlewDivisor of the time that passes.
+	// maxImmediateStep is the largest step that is followed at once. It is within the default clock_skew_margin.
+	maxImmediateStep = time.Second
+	// A larger step is followed by 1/clockSlewDivisor of the time that passes.
 	clockSlewDivisor = 10
 )
 
-// SteadyClock is a wall clock without steps. A group's time never decreases, and fires timeouts, so a wrong step forward
+// SteadyClock is a wall clock without large steps. A group's time never decreases, and fires timeouts, so a wrong step forward
 // could not be undone, and a step back would stop that time.
 type SteadyClock struct {
 	// offset is the clock's time less the monotonic time, as of the monotonic time updatedAt.
 	offset, updatedAt time.Duration
-	// agreedAt is the monotonic time at which the wall clock was last within maxClockStep.
-	agreedAt time.Duration
 }
 
 // NewSteadyClock returns a clock that shows now.Wall.
 func NewSteadyClock(now Instant) SteadyClock {
-	return SteadyClock{offset: now.Wall - now.Monotonic, updatedAt: now.Monotonic, agreedAt: now.Monotonic}
+	return SteadyClock{offset: now.Wall - now.Monotonic, updatedAt: now.Monotonic}
 }
 
 // Update moves the clock towards now.Wall, and returns its time since the Unix epoch. It is called about once a second
 // or more often, because a step counts as having lasted since the previous call.
 func (s *SteadyClock) Update(now Instant) time.Duration {
-	correction, slewedSince := now.Wall-now.Monotonic-s.offset, s.updatedAt
-	if correction.Abs() <= maxClockStep {
-		s.agreedAt = now.Monotonic
-	} else {
-		slewedSince = max(slewedSince, s.agreedAt+largeStepDelay)
+	correction := now.Wall - now.Monotonic - s.offset
+	if correction.Abs() > maxImmediateStep {
+		limit := max(now.Monotonic-s.updatedAt, 0) / clockSlewDivisor
+		correction = min(max(correction, -limit), limit)
 	}
-	limit := max(now.Monotonic-slewedSince, 0) / clockSlewDivisor
-	s.offset, s.updatedAt = s.offset+min(max(correction, -limit), limit), now.Monotonic
+	s.offset, s.updatedAt = s.offset+correction, now.Monotonic
 	return now.Monotonic + s.offset
 }
 
