@@ -23,3 +23,9 @@ No escrow waits for the confirmation, so an outage of the second ledger delays o
 `bench trades --rate 200 --duration 10s --participants 2000 --set replica_count=1`, on three cores of a busy machine, in three alternating runs: the serial reveal had a p99 of 1,144, 1,066 and 1,043 ms, and this design 1,109, 822 and 824 ms.
 
 **Tests.** `TestTradeIsSettledOnlyAfterItsSecondLedgerHasPaid`, `TestSettledTradeHasPaidItsSecondSide`.
+
+## A lost second leg
+
+An independent test of this fix lost the second ledger after the keeper's claim, and ran `complete-legs --abandon`. The trade became `SETTLED`, although that ledger never paid:
+the gateway took an absent record for an expired claim. It now requires the claim, or the used ID that records it for `id_retention`. Such a trade stays `MATCHED` until its leg is completed.
+`TestOnlyAClaimOnTheSecondLedgerConfirmsASwap`.

@@ -68,14 +68,9 @@ func (s *settler) buildConfirmations(ctx context.Context, second *groupclient.Le
 	if err != nil {
 		return nil
 	}
-	// The first claim proves that the leg was locked. Unless the ledger awaits its lost legs, one without a record has expired.
-	hasEveryLeg := sync.OnceValue(func() bool {
-		answer, _ := second.ReadLiquidity(ctx, &pb.LiquidityQuery{Participants: []string{swap.Issuer}})
-		return answer.GetLiquidity().GetAcceptsLegs() || answer.GetLiquidity().GetIsRetired()
-	})
+	// An absent record proves nothing, because the ledger may have lost its leg. The used ID of a claim outlasts its record.
 	for index, record := range result.Submissions {
-		isUnpaid := len(record.Swaps) > 0 || record.Refusal != 0 || record.ExpiredStatus == pb.CycleStatus_CYCLE_STATUS_REFUNDED
-		if swap.HasClaimedLeg(record) || !isUnpaid && hasEveryLeg() {
+		if swap.HasClaimedLeg(record) || record.ExpiredStatus == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			commands = append(commands, swap.BuildConfirmation(trades[index]))
 		}
 	}

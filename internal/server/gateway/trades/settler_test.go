@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/grouptest"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,6 +38,32 @@ func TestFullSettlerWaitsOnlyForLedgersThatAnswer(t *testing.T) {
 			}).Stop()
 			if hasCapacity := owner.waitForCapacity(ctx, 1); !hasCapacity || time.Since(startedAt) >= answerDelay != expectsWait {
 				t.Errorf("round_trip=%s gives has_capacity=%t after %s, expected true and waits=%t", roundTrip, hasCapacity, time.Since(startedAt), expectsWait)
+			}
+			return nil
+		}))
+	}
+}
+
+func TestOnlyAClaimOnTheSecondLedgerConfirmsASwap(t *testing.T) {
+	t.Parallel()
+	for record, expectedCount := range map[*pb.SubmissionRecord]int{
+		{}:                                     0,
+		{Expired: true}:                        0,
+		{Expired: true, HasExpiredClaim: true}: 1,
+		{Expired: true, ExpiredStatus: pb.CycleStatus_CYCLE_STATUS_SETTLED}:  1,
+		{Expired: true, ExpiredStatus: pb.CycleStatus_CYCLE_STATUS_REFUNDED}: 0,
+	} {
+		second := grouptest.StubbedGroup{AnswerQuery: func([]byte) pb.Marshaler {
+			return &pb.LedgerQueryResult{
+				Version: machine.VersionTradeConfirmations, Submissions: []*pb.SubmissionRecord{record},
+				Liquidity: &pb.LiquidityResult{AcceptsLegs: true},
+			}
+		}}
+		require.NoError(t, grouptest.RunWithLedger(t, second, func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
+			trade := &pb.Trade{First: &pb.TradeSide{}, Second: &pb.TradeSide{}, UnconfirmedSwap: &pb.UnconfirmedSwap{SubmissionId: "swap"}}
+			owner := &settler{service: &Service{groups: groups}}
+			if commands := owner.buildConfirmations(ctx, groups.Ledgers[0], []*pb.Trade{trade}); len(commands) != expectedCount {
+				t.Errorf("record={%v} gives confirmation_count=%d, expected %d", record, len(commands), expectedCount)
 			}
 			return nil
 		}))
