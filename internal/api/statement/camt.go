@@ -48,7 +48,16 @@ func escapeText(text string) string {
 
 // AppendHeader derives the ID and the time from the content, so that every download of a file is the same.
 func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, extent Extent) []byte {
-	content := fmt.Append(nil, first.Participant, first.Date, extent.LastDate, first.CutOffAtMs, extent.ExcludedLedgers, extent.LastCutOffsMS)
+	content := fmt.Append(nil, first.Participant, first.Date, extent.LastDate, first.CutOffAtMs)
+	if len(extent.ExcludedLedgers) > 0 {
+		content = fmt.Append(content, extent.ExcludedLedgers)
+	}
+	for _, index := range extent.LastIndexes {
+		// The days that release 0.5.0 has closed lack HasExactTotals, and keep the ID that it gave their files.
+		if index.HasExactTotals {
+			content = fmt.Appendf(content, " %d:%d", index.Ledger, index.CutOffAtMs)
+		}
+	}
 	digest := sha256.Sum256(content)
 	return fmt.Appendf(buffer, xml.Header+
 		`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>`+"\n"+

@@ -85,9 +85,22 @@ func TestCamtMessageIDFollowsEachLastCutOff(t *testing.T) {
 	t.Parallel()
 	first, headers := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}, map[string]bool{}
 	for _, cutOffsMS := range [][]int64{{5, 6}, {5, 7}, {8, 6}, {5, 6}} {
-		headers[string(camtRenderer{}.AppendHeader(nil, first, Extent{LastDate: "2027-01-05", LastCutOffsMS: cutOffsMS}))] = true
+		extent := Extent{LastDate: "2027-01-05", LastIndexes: []*pb.ArchiveIndex{
+			{Ledger: 1, CutOffAtMs: cutOffsMS[0], HasExactTotals: true}, {Ledger: 2, CutOffAtMs: cutOffsMS[1], HasExactTotals: true},
+		}}
+		headers[string(camtRenderer{}.AppendHeader(nil, first, extent))] = true
 	}
 	if len(headers) != 3 {
 		t.Errorf("headers=%v, expected one for each of 3 versions of the last day", headers)
+	}
+}
+
+func TestCamtFileOfAnEarlierReleasesDayKeepsItsMessageID(t *testing.T) {
+	t.Parallel()
+	first := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}
+	extent := Extent{LastDate: "2027-01-05", LastIndexes: []*pb.ArchiveIndex{{Ledger: 1, CutOffAtMs: 5}}}
+	const expected = "<MsgId>2027-01-05-d963d4f56d8d10ef128a3822</MsgId>"
+	if header := string(camtRenderer{}.AppendHeader(nil, first, extent)); !strings.Contains(header, expected) {
+		t.Errorf("header=%q, expected %s as in release 0.5.0", header, expected)
 	}
 }

@@ -16,9 +16,9 @@ import (
 type Extent struct {
 	LastDate        string
 	ExcludedLedgers []uint32
-	// LastCutOffsMS has the cut-off of LastDate on each other ledger, in order. A ledger that closes any day of the file
+	// LastIndexes has the index of LastDate on each other ledger, in order. A ledger that closes any day of the file
 	// again also closes that one again.
-	LastCutOffsMS []int64
+	LastIndexes []*pb.ArchiveIndex
 }
 
 // Renderer appends the pieces of one format to a buffer.

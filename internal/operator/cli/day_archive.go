@@ -182,7 +182,7 @@ func writeExportedStatement(
 	}
 	extent := statement.Extent{LastDate: lastDate}
 	for _, index := range indexes {
-		extent.LastCutOffsMS = append(extent.LastCutOffsMS, index.CutOffAtMs)
+		extent.LastIndexes = append(extent.LastIndexes, index.ArchiveIndex)
 	}
 	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, extent)
 	if err == nil && partCount == 0 {

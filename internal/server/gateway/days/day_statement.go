@@ -61,7 +61,11 @@ func (s *Service) GetDayStatement(
 	days := period.days
 	page.participant = request.Participant
 	page.ledgers, page.response.OmittedLedgers = period.selected&^period.omitted, period.omitted.ListLedgers()
-	page.extent = buildExtent(days[len(days)-1], page.ledgers)
+	if !page.hasHeader && request.Format == pb.StatementFormat_STATEMENT_FORMAT_CAMT053 {
+		if page.extent, err = s.buildExtent(ctx, days[len(days)-1], page.ledgers); err != nil {
+			return nil, err
+		}
+	}
 	position := statementPosition{dayIndex: start.SourceIndex, blockIndex: int(blockIndex)}
 	// A page has the entries of one day at most, so its time does not grow with the period.
 	for position.dayIndex < len(days) && page.byteCount == 0 {
@@ -87,16 +91,27 @@ func (s *Service) GetDayStatement(
 	return &page.response, nil
 }
 
-func buildExtent(lastDay *pb.BusinessDay, included wire.LedgerSet) statement.Extent {
-	extent := statement.Extent{LastDate: lastDay.Date}
-	for _, ledger := range lastDay.Ledgers {
-		if included&wire.NewLedgerSet(ledger.Ledger) == 0 {
-			extent.ExcludedLedgers = append(extent.ExcludedLedgers, ledger.Ledger)
-		} else {
-			extent.LastCutOffsMS = append(extent.LastCutOffsMS, ledger.CutOffAtMs)
-		}
+func (s *Service) buildExtent(ctx context.Context, lastDay *pb.BusinessDay, included wire.LedgerSet) (statement.Extent, *pb.Error) {
+	closed, unclosed := splitByPhase(lastDay)
+	extent := statement.Extent{LastDate: lastDay.Date, ExcludedLedgers: ((closed | unclosed) &^ included).ListLedgers()}
+	indexes, err := s.readIndexes(ctx, lastDay, included)
+	if err != nil {
+		return extent, err
 	}
-	return extent
+	for _, index := range indexes {
+		extent.LastIndexes = append(extent.LastIndexes, index.ArchiveIndex)
+	}
+	return extent, nil
+}
+
+// readIndexes returns the index of day on each of included that the day covers.
+func (s *Service) readIndexes(ctx context.Context, day *pb.BusinessDay, included wire.LedgerSet) ([]*archive.Index, *pb.Error) {
+	ledgers := slices.DeleteFunc(included.ListLedgers(), func(ledger uint32) bool { return int(ledger) > len(day.Ledgers) })
+	indexes, errs := make([]*archive.Index, len(ledgers)), make([]*pb.Error, len(ledgers))
+	s.environment.RunConcurrently(len(indexes), len(indexes), func(index int) {
+		indexes[index], errs[index] = s.archive.getIndex(ctx, day.Date, ledgers[index])
+	})
+	return indexes, apierror.GetFirst(errs...)
 }
 
 // fillStatementPage adds blocks of day from position on, and returns the position after them.
@@ -104,12 +119,8 @@ func (s *Service) fillStatementPage(
 	ctx context.Context, page *statementPage, day *pb.BusinessDay, position statementPosition,
 ) (statementPosition, *pb.Error) {
 	participant := page.participant
-	ledgers := slices.DeleteFunc(page.ledgers.ListLedgers(), func(ledger uint32) bool { return int(ledger) > len(day.Ledgers) })
-	indexes, errs := make([]*archive.Index, len(ledgers)), make([]*pb.Error, len(ledgers))
-	s.environment.RunConcurrently(len(indexes), len(indexes), func(index int) {
-		indexes[index], errs[index] = s.archive.getIndex(ctx, day.Date, ledgers[index])
-	})
-	if err := apierror.GetFirst(errs...); err != nil {
+	indexes, err := s.readIndexes(ctx, day, page.ledgers)
+	if err != nil {
 		return position, err
 	}
 	var blocks []archive.Block
