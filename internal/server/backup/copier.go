@@ -49,6 +49,8 @@ type Copier struct {
 	storedChunks map[string]bool
 	// copyCountSinceListing counts the copies since the last periodic listing.
 	copyCountSinceListing int
+	// isListingDue makes the next copy list the chunks.
+	isListingDue bool
 	// isUnclaimed is the Descriptor.IsUnclaimed of the last copy.
 	isUnclaimed bool
 	// latest is the last manifest. Its files are complete, unless its BackupManifest is nil.
@@ -136,8 +138,8 @@ func (c *Copier) refreshRepository(ctx context.Context) error {
 	case err != nil:
 		return err
 	case isNew || c.storedChunks == nil || !slices.Contains(names, c.latest.name):
-		return c.readRepository(ctx)
-	case c.copyCountSinceListing*listPageSize >= len(c.storedChunks):
+		return c.readRepository(ctx, names)
+	case c.isListingDue || c.copyCountSinceListing*listPageSize >= len(c.storedChunks):
 		// Something else may have deleted a chunk.
 		c.copyCountSinceListing = 0
 		return c.listStoredChunks(ctx)

@@ -30,6 +30,25 @@ func TestNextCopyStoresADeletedChunkAgain(t *testing.T) {
 	f.requireState(time.Time{}, 20, 20)
 }
 
+func (f *fixture) damageLastManifest() (path string) {
+	paths, err := filepath.Glob(filepath.Join(f.directory, "manifests", "*"))
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(paths[len(paths)-1], []byte("damage"), 0o600))
+	return paths[len(paths)-1]
+}
+
+func TestNewCopierContinuesAfterADamagedManifest(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	path := f.damageLastManifest()
+	f.restartCopier()
+	f.appendEntries(time.Second, ledger, shard)
+	requireErrorText(t, f.copier.CopyArchives(t.Context()), "delete it")
+	require.NoError(t, os.Remove(path))
+	f.requireState(time.Time{}, 20, 20)
+}
+
 func TestArchiveThatIsCutOffStopsWriting(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendEntries(time.Second, ledger, shard)

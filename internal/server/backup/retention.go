@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,15 +12,18 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// readRepository continues the backup that is in the location.
-func (c *Copier) readRepository(ctx context.Context) error {
+// readRepository continues the backup that is in the location, which has manifestNames. A damaged manifest stops only
+// the pruning, because its chunks are unknown.
+func (c *Copier) readRepository(ctx context.Context, manifestNames []string) error {
 	manifests, err := c.config.Repository.ReadManifests(ctx)
-	if err != nil {
+	if errors.Is(err, errDamaged) && len(manifestNames) > 0 {
+		manifests = []Manifest{{name: slices.Max(manifestNames)}}
+	} else if err != nil {
 		return err
 	}
 	c.latest, c.isLatestOpen, c.cutTimeMS = Manifest{}, false, 0
 	for _, manifest := range manifests {
-		c.latest, c.cutTimeMS = manifest, max(c.cutTimeMS, manifest.CutTimeMs)
+		c.latest, c.cutTimeMS = manifest, max(c.cutTimeMS, manifest.GetCutTimeMs())
 	}
 	return c.listStoredChunks(ctx)
 }
@@ -30,7 +34,7 @@ func (c *Copier) listStoredChunks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.storedChunks = make(map[string]bool, len(names))
+	c.storedChunks, c.isListingDue = make(map[string]bool, len(names)), false
 	for _, name := range names {
 		if _, isDamaged := c.config.Repository.damagedChunks.Load(name); !isDamaged {
 			c.storedChunks[name] = true

@@ -40,7 +40,7 @@ type Runner struct {
 	Logger        *slog.Logger
 
 	status atomic.Pointer[publishedStatus]
-	// isRepairDue makes the next copy begin at once, and read the location again.
+	// isRepairDue makes the next copy begin at once, and list the chunks again.
 	isRepairDue atomic.Bool
 
 	targetMutex sync.Mutex
@@ -136,7 +136,7 @@ func (r *Runner) Run(ctx context.Context) error {
 			continue
 		}
 		if r.isRepairDue.Swap(false) {
-			r.copier.storedChunks, r.nextCopyAt = nil, time.Time{}
+			r.copier.isListingDue, r.nextCopyAt = true, time.Time{}
 		}
 		if time.Until(r.nextCopyAt) < filePollInterval/2 {
 			r.nextCopyAt = time.Now().Add(current.Interval)

@@ -124,6 +124,24 @@ func TestStatusReportsADamagedChunkAndHasItStoredAgain(t *testing.T) {
 	f.requireState(time.Time{}, 10, 10)
 }
 
+func TestStatusReportsADamagedManifestAndHasItReplaced(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.claimLocation()
+	runner := f.newRunner()
+	f.startRunner(runner)
+	f.waitForCut(runner, func(status *pb.BackupStatus) bool { return status.Problem == "" })
+	path := f.damageLastManifest()
+	if status := runner.CheckStatus(t.Context(), true); !strings.Contains(status.Problem, "is damaged") {
+		t.Fatalf("status={%v}, expected a damaged manifest", status)
+	}
+	f.waitForCut(runner, func(*pb.BackupStatus) bool {
+		_, err := os.Stat(path)
+		return os.IsNotExist(err)
+	})
+	f.requireState(time.Time{}, 10, 10)
+}
+
 func TestDayStoreServesBeforeTheFirstCopy(t *testing.T) {
 	f := newFixture(t, 1)
 	f.claimLocation()
