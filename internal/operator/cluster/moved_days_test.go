@@ -55,6 +55,24 @@ func TestKnownIssueMovedDaySurvivesTheLossOfItsLocation(t *testing.T) {
 	knownissue.ExpectFailure(t, "has moved to the backup, and cannot be read", dropResult(readMovedStatement(t, api)))
 }
 
+func TestCheckOfMovedDaysReadsEachRecord(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "replica_count=1")
+	location := objectstore.Location{Address: t.TempDir()}
+	closeMovedDates(t, started.NewOperatorClient())
+	moveDays(t, started, location)
+	store, names := listDayRecords(t, location)
+	for _, name := range names {
+		content, err := store.GetObject(t.Context(), name)
+		requireNoError(t, errors.Join(err, store.DeleteObject(t.Context(), name)))
+		requireErrorContaining(t, recovery.CheckMovedDays(t.Context(), started.Access), "lacks "+name)
+		requireNoError(t, store.PutObject(t.Context(), name, content[1:]))
+		requireErrorContaining(t, recovery.CheckMovedDays(t.Context(), started.Access), name+" is damaged")
+		requireNoError(t, store.PutObject(t.Context(), name, content))
+	}
+	requireNoError(t, recovery.CheckMovedDays(t.Context(), started.Access))
+}
+
 func closeMovedDates(t *testing.T, api *client.Client) {
 	for _, date := range movedDates {
 		deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: date, Amount: 5}

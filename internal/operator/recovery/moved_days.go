@@ -171,17 +171,14 @@ func connectToDayStore(access *cluster.Access) pb.DayStoreServiceClient {
 	return pb.NewDayStoreServiceClient(access.GetConnection(config.BackupArchiveID))
 }
 
-// CheckMovedDays fails unless the location of the continuous backup has the index of each of ListMovedDayBounds.
+// CheckMovedDays fails unless the location of the continuous backup has each record of each moved day intact. It omits
+// a ledger that does not answer.
 func CheckMovedDays(ctx context.Context, access *cluster.Access) error {
-	for _, day := range ListMovedDayBounds(ctx, access) {
-		name := archive.FormatRecordName(day.Seal, day.Ledger, archive.ListIndexParts(day.Seal)[0].Cursor)
-		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-		_, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
-		if cancel(); err != nil {
-			return fmt.Errorf("date=%s of ledger=%d has moved, and cannot be read: %w", swap.FormatDate(day.Seal.Date), day.Ledger, err)
-		}
-	}
-	return nil
+	daysByLedger, _ := fetchMovedDays(ctx, access, statusTimeout)
+	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
+		return record.GetContent(), err
+	})
 }
 
 // CopyMovedDays copies every moved day in source, which may be another cluster's, to the location of the continuous backup.
