@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -15,6 +17,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
@@ -140,6 +143,55 @@ func TestCheckHalvesABatchThatIsTooLarge(t *testing.T) {
 	}))
 	if checkedCount != 3001 {
 		t.Errorf("checked_count=%d, expected 3001", checkedCount)
+	}
+}
+
+// outageGateway fails the look-ups on ledger 2 until isAvailable is set.
+type outageGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+	isAvailable atomic.Bool
+	failures    chan struct{}
+}
+
+func (g *outageGateway) CheckObligations(_ context.Context, request *pb.PostObligationsRequest) (*pb.WriteBatchResponse, error) {
+	response := &pb.WriteBatchResponse{}
+	for _, post := range request.Obligations {
+		if post.Ledger == 2 && !g.isAvailable.Load() {
+			wait.NotifyWaiter(g.failures)
+			return nil, contract.EncodeError(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger-2 has no leader"))
+		}
+		response.ResolvedIds = append(response.ResolvedIds, post.Id)
+	}
+	return response, nil
+}
+
+func TestOutageDelaysOnlyTheLookUpsOfItsLedger(t *testing.T) {
+	gateway := &outageGateway{failures: make(chan struct{}, 1)}
+	config := startGateway(t, gateway)
+	config.RetryTimeout = -1
+	api, err := client.New(config)
+	require.NoError(t, err)
+	var errorOutput bytes.Buffer
+	job := &importJob{session: &session{ctx: t.Context(), api: api, command: newRootCommand(Extension{})}}
+	job.command.SetErr(&errorOutput)
+	obligations := make([]dayfile.Obligation, 20*resolveBatchSize)
+	for index := range obligations {
+		obligations[index] = dayfile.Obligation{Row: index, Ledger: 1, ID: "a"}
+	}
+	obligations[0].Ledger = 2
+	visitedCount := 0
+	require.NoError(t, job.startResolution(obligations).visitRows(listRowPointers(obligations), func(row *dayfile.Obligation) error {
+		if visitedCount++; row.Row != visitedCount%len(obligations) {
+			return fmt.Errorf("row=%d at position=%d, expected the rows of ledger 1 in order, and then that of ledger 2", row.Row, visitedCount)
+		}
+		if visitedCount == len(obligations)-1 {
+			<-gateway.failures
+			gateway.isAvailable.Store(true)
+		}
+		return nil
+	}))
+	if visitedCount != len(obligations) || !strings.Contains(errorOutput.String(), "ledger-2 has no leader") {
+		t.Errorf("visited_count=%d and stderr=%q, expected %d and the cause of the delay", visitedCount, &errorOutput, len(obligations))
 	}
 }
 

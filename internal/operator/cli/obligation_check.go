@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/client"
@@ -45,23 +44,32 @@ func checkInBatches[Row any](ctx context.Context, rows []Row, check func(batch [
 
 // idResolution gives each row the spelling of its ID that its ledger already has, so that the row repeats that debt.
 type idResolution struct {
-	// batchEnds has a channel for each resolveBatchSize rows, which is closed once they are resolved.
-	batchEnds []chan struct{}
+	// resolved receives the batches of each ledger in their order, so that an outage delays only that ledger's rows.
+	resolved chan []*dayfile.Obligation
 	// fail ends ctx with the first error as its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 }
 
-// startResolution works on obligations in their order, until the session ends. No two of them may be spellings of one ID
-// unless all are resolved before the first is posted.
+// startResolution works on obligations until the session ends. No two of them may be spellings of one ID unless all are
+// resolved before the first is posted.
 func (j *importJob) startResolution(obligations []dayfile.Obligation) *idResolution {
-	ctx, fail := context.WithCancelCause(j.ctx)
-	resolution, batches := &idResolution{ctx: ctx, fail: fail}, slices.Collect(slices.Chunk(listRowPointers(obligations), resolveBatchSize))
-	for range batches {
-		resolution.batchEnds = append(resolution.batchEnds, make(chan struct{}))
+	rowsByLedger := map[uint32][]*dayfile.Obligation{}
+	for _, row := range listRowPointers(obligations) {
+		rowsByLedger[row.Ledger] = append(rowsByLedger[row.Ledger], row)
 	}
+	resolution := &idResolution{resolved: make(chan []*dayfile.Obligation, len(obligations)/resolveBatchSize+len(rowsByLedger))}
+	resolution.ctx, resolution.fail = j.startStallTimeout()
+	for _, rows := range rowsByLedger {
+		go j.resolveLedgerRows(resolution, rows, max(1, maxResolveCalls/len(rowsByLedger)))
+	}
+	return resolution
+}
+
+// resolveLedgerRows keeps up to callCount look-ups in flight.
+func (j *importJob) resolveLedgerRows(resolution *idResolution, rows []*dayfile.Obligation, callCount int) {
 	resolveBatch := func(batch []*dayfile.Obligation) error {
-		ids, err := j.lookUpSpellings(ctx, batch)
+		ids, err := j.lookUpSpellings(resolution.ctx, batch)
 		for index, id := range ids {
 			if row := batch[index]; id != row.ID {
 				j.writtenIDs.Store(row.Row, row.ID)
@@ -70,46 +78,71 @@ func (j *importJob) startResolution(obligations []dayfile.Obligation) *idResolut
 		}
 		return err
 	}
-	var startedCount atomic.Int64
-	for range maxResolveCalls {
-		go func() {
-			for index := startedCount.Add(1) - 1; index < int64(len(batches)) && ctx.Err() == nil; index = startedCount.Add(1) - 1 {
-				if err := checkInBatches(ctx, batches[index], resolveBatch); err != nil {
-					resolution.fail(err)
-					return
-				}
-				close(resolution.batchEnds[index])
-			}
-		}()
+	batches := slices.Collect(slices.Chunk(rows, resolveBatchSize))
+	results := make([]chan error, len(batches))
+	for index, startedCount := 0, 0; index < len(batches); index++ {
+		for ; startedCount < min(index+callCount, len(batches)); startedCount++ {
+			batch, result := batches[startedCount], make(chan error, 1)
+			results[startedCount] = result
+			go func() { result <- checkInBatches(resolution.ctx, batch, resolveBatch) }()
+		}
+		if err := <-results[index]; err != nil {
+			resolution.fail(err)
+			return
+		}
+		resolution.resolved <- batches[index]
 	}
-	return resolution
 }
 
-// waitForRow returns once the row with index is resolved, and calls onWait each second until then. It must be called for
-// each row in order. r may be nil.
-func (r *idResolution) waitForRow(index int, onWait func()) error {
-	for r != nil && index%resolveBatchSize == 0 {
-		select {
-		case <-r.batchEnds[index/resolveBatchSize]:
-			return nil
-		case <-r.ctx.Done():
-			return context.Cause(r.ctx)
-		case <-time.After(time.Second):
-			onWait()
+// visitRows passes each of rows to visit once it is resolved, and stops at the first error. rows must be all rows of the
+// resolution, unless r is nil.
+func (r *idResolution) visitRows(rows []*dayfile.Obligation, visit func(*dayfile.Obligation) error) error {
+	if r != nil {
+		defer r.fail(nil)
+	}
+	for batch, remainingCount := rows, len(rows); remainingCount > 0; remainingCount -= len(batch) {
+		if r != nil {
+			select {
+			case batch = <-r.resolved:
+			case <-r.ctx.Done():
+				return context.Cause(r.ctx)
+			}
+		}
+		for _, row := range batch {
+			if err := visit(row); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// finishResolution waits for all rowCount rows.
-func (j *importJob) finishResolution(rowCount int) error {
-	for index := range rowCount {
-		if err := j.resolution.waitForRow(index, func() {}); err != nil {
-			return fmt.Errorf("%w; nothing was posted", err)
-		}
+// finishResolution waits for all of obligations.
+func (j *importJob) finishResolution(obligations []dayfile.Obligation) error {
+	if err := j.resolution.visitRows(listRowPointers(obligations), func(*dayfile.Obligation) error { return nil }); err != nil {
+		return fmt.Errorf("%w; nothing was posted", err)
 	}
 	j.resolution = nil
 	return nil
+}
+
+// checkObligations repeats request during an outage, until ctx ends. It leaves a rate limit to checkInBatches.
+func (j *importJob) checkObligations(ctx context.Context, request *pb.PostObligationsRequest) (*pb.WriteBatchResponse, error) {
+	for {
+		response, err := j.api.CheckObligations(ctx, request)
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		cause := client.GetError(err)
+		if cause.GetRetryable() {
+			j.recordRetryCause(cause)
+		}
+		if !cause.GetRetryable() || cause.Code == pb.ErrorCode_ERROR_CODE_RATE_LIMITED {
+			j.answerCount.Add(1)
+			return response, err
+		}
+		wait.SleepUnlessDone(ctx, rateLimitDelay)
+	}
 }
 
 // getWrittenID returns the file's spelling of the ID of row, which is resolved.
@@ -125,7 +158,7 @@ func (j *importJob) lookUpSpellings(ctx context.Context, rows []*dayfile.Obligat
 	for _, row := range rows {
 		request.Obligations = append(request.Obligations, buildPost(row))
 	}
-	response, err := j.api.CheckObligations(ctx, request)
+	response, err := j.checkObligations(ctx, request)
 	if err == nil && (len(response.ResolvedIds) != len(rows) || slices.Contains(response.ResolvedIds, "")) {
 		// Release 0.5.0 resolves no ID. Its import posts plain text as written.
 		if !slices.ContainsFunc(rows, func(row *dayfile.Obligation) bool { return lookalike.HasOtherSpellings(row.ID) }) {
@@ -172,12 +205,14 @@ func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
 
 // checkPosts passes each of rows to onResult, with the result that its post would have.
 func (j *importJob) checkPosts(rows []*dayfile.Obligation, onResult func(*dayfile.Obligation, *pb.WriteResult)) error {
-	return checkInBatches(j.ctx, rows, func(batch []*dayfile.Obligation) error {
+	ctx, cancel := j.startStallTimeout()
+	defer cancel(nil)
+	return checkInBatches(ctx, rows, func(batch []*dayfile.Obligation) error {
 		request := &pb.PostObligationsRequest{}
 		for _, row := range batch {
 			request.Obligations = append(request.Obligations, buildPost(row))
 		}
-		response, err := j.api.CheckObligations(j.ctx, request)
+		response, err := j.checkObligations(ctx, request)
 		if err != nil {
 			return fmt.Errorf("check the rows from row %d: %w", batch[0].Row, err)
 		}
@@ -198,7 +233,7 @@ func listRowPointers(obligations []dayfile.Obligation) []*dayfile.Obligation {
 
 // checkAll is the dry run of postAll: the cluster says which rows it would reject, and which it already has.
 func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
-	if err := j.finishResolution(len(obligations)); err != nil {
+	if err := j.finishResolution(obligations); err != nil {
 		return err
 	}
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))

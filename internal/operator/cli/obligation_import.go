@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -27,6 +29,7 @@ const (
 	maxListedRowErrors = 1000
 	// importStallTimeout is how long the import goes on without any final result.
 	importStallTimeout = 30 * time.Second
+	stallPollInterval  = 250 * time.Millisecond
 	// importMaxInFlight covers 200,000 rows/s at the slowest standard commit
 	// delay, and leaves the ledgers' queues room for other clients.
 	importMaxInFlight = 50_000
@@ -123,13 +126,15 @@ type importJob struct {
 	writtenIDs sync.Map
 	// resolution is nil once every row is resolved. Posts mostly wait for commits, so the first round runs beside it.
 	resolution *idResolution
-	// extendStallTimeout is set while rows are posted.
-	extendStallTimeout func()
+	// answerCount rises with each answer that restarts importStallTimeout.
+	answerCount atomic.Int64
 	// attempts holds the second attempt of each row whose first was rejected, by row number.
 	attempts map[int]*pb.PostObligationRequest
 	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
 	uncertainRows map[int]bool
-	// lastRetryCause is the last error for which a row has entered another round.
+	// causeMutex guards lastRetryCause and reportedCauses.
+	causeMutex sync.Mutex
+	// lastRetryCause is the last error for which a row or its look-up was sent again.
 	lastRetryCause *pb.Error
 	// reportedCauses holds the printed causes, without their matches of errorValuePattern.
 	reportedCauses []string
@@ -192,7 +197,7 @@ func (j *importJob) resolveIDs(obligations []dayfile.Obligation, mergesSpellings
 	if j.resolution = j.startResolution(obligations); mergesSpellings {
 		return nil
 	}
-	if err := j.finishResolution(len(obligations)); err != nil {
+	if err := j.finishResolution(obligations); err != nil {
 		return err
 	}
 	return j.separatePaddedIDs(obligations)
@@ -213,16 +218,26 @@ func (j *importJob) hasAccount(participant string) bool {
 	return requireParticipant(j.session, participant) == nil
 }
 
+// startStallTimeout returns a context that ends after importStallTimeout without an answer to a post or a check.
+func (j *importJob) startStallTimeout() (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(j.ctx)
+	go func() {
+		for lastCount, answeredAt := j.answerCount.Load(), time.Now(); wait.SleepUnlessDone(ctx, stallPollInterval); {
+			if count := j.answerCount.Load(); count != lastCount {
+				lastCount, answeredAt = count, time.Now()
+			} else if time.Since(answeredAt) >= importStallTimeout {
+				cancel(fmt.Errorf("no row was answered for %s", importStallTimeout))
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // postAll sends the rows in rounds, for as long as some get a final result: a
 // rate limit may hold a row back for longer than the SDK retries it.
 func (j *importJob) postAll(obligations []dayfile.Obligation) error {
-	ctx, cancel := context.WithCancelCause(j.ctx)
+	ctx, cancel := j.startStallTimeout()
 	defer cancel(nil)
-	stall := time.AfterFunc(importStallTimeout, func() {
-		cancel(fmt.Errorf("no row was answered for %s", importStallTimeout))
-	})
-	defer stall.Stop()
-	j.extendStallTimeout = func() { stall.Reset(importStallTimeout) }
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
 
@@ -231,16 +246,13 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	for len(unanswered) > 0 {
 		var err error
 		unanswered, err = j.postRound(ctx, unanswered, cancel, func() {
-			j.extendStallTimeout()
+			j.answerCount.Add(1)
 			_ = bar.Set(j.summary.countFinishedRows()) // A failure to draw does not concern the import.
 		})
 		j.resolution = nil
 		if err = cmp.Or(context.Cause(ctx), err); err != nil {
-			if j.lastRetryCause != nil {
-				err = fmt.Errorf("%w; %w", j.lastRetryCause, err)
-			}
 			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import",
-				err, j.summary.RowCount-j.summary.countFinishedRows())
+				j.addRetryCause(err), j.summary.RowCount-j.summary.countFinishedRows())
 		}
 	}
 	if j.summary.ErrorCount > 0 {
@@ -263,18 +275,13 @@ func (j *importJob) postRound(
 	attempts := maps.Clone(j.attempts)
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
-	for index, row := range rows {
-		// A rate limit may delay the look-ups for longer than importStallTimeout.
-		if lookupError := j.resolution.waitForRow(index, j.extendStallTimeout); lookupError != nil {
-			err = cmp.Or(writer.Flush(ctx), lookupError)
-			return
-		}
+	err = j.resolution.visitRows(rows, func(row *dayfile.Obligation) error {
 		write := j.buildWrite(row)
 		if attempt := attempts[row.Row]; attempt != nil {
 			write.Kind = &pb.Write_Post{Post: attempt}
 		}
 		post := write.GetPost()
-		err = writer.Send(ctx, write, func(result *pb.WriteResult) {
+		return writer.Send(ctx, write, func(result *pb.WriteResult) {
 			switch next := client.NewPostAttempt(post, result.Error); {
 			case next != nil && post.Attempt == 0 && (j.resubmitsRejected || !isRejectedApproval(result.Error)):
 				j.attempts[row.Row], unanswered = next, append(unanswered, row)
@@ -308,11 +315,8 @@ func (j *importJob) postRound(
 			}
 			onAnswer()
 		})
-		if err != nil {
-			return
-		}
-	}
-	err = writer.Flush(ctx)
+	})
+	err = cmp.Or(writer.Flush(ctx), err)
 	return
 }
 
@@ -321,11 +325,23 @@ var errorValuePattern = regexp.MustCompile(`"(\\.|[^"\\])*"|\d[\w.µ]*`)
 
 // recordRetryCause prints the first cause of each kind, because a quota can slow an import for hours.
 func (j *importJob) recordRetryCause(cause *pb.Error) {
+	j.causeMutex.Lock()
+	defer j.causeMutex.Unlock()
 	if kind := errorValuePattern.ReplaceAllString(cause.Error(), ""); !slices.Contains(j.reportedCauses, kind) {
 		j.reportedCauses = append(j.reportedCauses, kind)
 		fmt.Fprintf(j.command.ErrOrStderr(), "Retrying rows after %v\n", cause)
 	}
 	j.lastRetryCause = cause
+}
+
+// addRetryCause prefixes err with lastRetryCause, if there is one.
+func (j *importJob) addRetryCause(err error) error {
+	j.causeMutex.Lock()
+	defer j.causeMutex.Unlock()
+	if j.lastRetryCause == nil {
+		return err
+	}
+	return fmt.Errorf("%w; %w", j.lastRetryCause, err)
 }
 
 func buildPostWrite(row *dayfile.Obligation) *pb.Write {
