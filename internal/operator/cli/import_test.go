@@ -203,6 +203,7 @@ func TestNetRefusesACutOrShiftedFile(t *testing.T) {
 		{obligations: header + "a,b,125.00\nb,a,12", expectedError: "may be cut off"},
 		{obligations: header + "a,b,125.00\nb,a,12", flag: "--expect-total=137"},
 		{obligations: header + whole, accounts: "participant,balance\na,12", expectedError: "may be cut off"},
+		{obligations: header + whole, accounts: "participant,balance\na,12", flag: "--expect-total=250", expectedError: "may be cut off"},
 		{obligations: header + whole, accounts: "participant,balance\na,12.00"},
 		{
 			obligations: "debtor,creditor,reference,amount,counterparty_id\na,b,rent,5.00\na,c,tax,6.00,y\nb,a,Model,12.50,700.00\n",

@@ -28,6 +28,8 @@ type schema struct {
 	numberColumn string
 	// hasDirections is true if an unused column may tell debits from credits.
 	hasDirections bool
+	// hasControlTotal is true if ReadOptions.ExpectedTotals covers the file.
+	hasControlTotal bool
 }
 
 // listStandardNames returns the header names under which column is recognised, in order of preference.

@@ -14,25 +14,32 @@ import (
 // Some damage leaves a valid file with other amounts. Only the file's source can tell which reading is right, so a file
 // that has both needs a control total.
 
-func (r *Reader) refusesDamage() bool {
-	return (r.options.IsImport || r.options.ChecksDamage) && len(r.options.ExpectedTotals) == 0 && r.options.IsEnabled(CheckControlTotal)
+func (r *Reader) refusesDamage(hasControlTotal bool) bool {
+	isTotalChecked := hasControlTotal && len(r.options.ExpectedTotals) > 0
+	return (r.options.IsImport || r.options.ChecksDamage) && !isTotalChecked && r.options.IsEnabled(CheckControlTotal)
 }
 
-func newDamageError(cause string) error {
-	return CheckControlTotal.Wrap(fmt.Errorf("%s, or pass --expect-total with the total of the file's source", cause))
+func newDamageError(cause string, hasControlTotal bool) error {
+	if hasControlTotal {
+		cause += ", or pass --expect-total with the total of the file's source"
+	}
+	return CheckControlTotal.Wrap(errors.New(cause))
 }
 
 // checkDamage refuses a valid row that may be cut off or shifted.
 func (r *row) checkDamage() {
-	if r.err != nil || !r.source.refusesDamage() {
+	hasControlTotal := r.table.schema.hasControlTotal
+	if r.err != nil || !r.source.refusesDamage(hasControlTotal) {
 		return
 	}
 	if column := r.findCutColumn(); column != "" {
-		r.rejectColumn(column, newDamageError("the row has no line ending, so the file may be cut off in this cell; add one if it is whole"))
+		r.rejectColumn(column, newDamageError(
+			"the row has no line ending, so the file may be cut off in this cell; add one if it is whole", hasControlTotal))
 	}
 	if r.mayBeShifted() {
 		r.rejectColumn(r.table.schema.numberColumn, newDamageError(fmt.Sprintf(
-			"the next cell %q is the amount if an earlier text has an unquoted %q; quote that text", r.cells[r.table.numberIndex+1], r.table.separator)))
+			"the next cell %q is the amount if an earlier text has an unquoted %q; quote that text", r.cells[r.table.numberIndex+1], r.table.separator),
+			hasControlTotal))
 	}
 }
 
@@ -91,7 +98,7 @@ func (t *table) hasTextBeforeNumber() bool {
 // checkGroupSums reports the first or last of three or more consecutive rows with the same parties and ledger, if it is the sum
 // of the others. obligations is ordered by row.
 func (r *Reader) checkGroupSums(path string, obligations []Obligation) error {
-	if !r.refusesDamage() || !r.options.IsEnabled(CheckTotals) || r.invalidRowCount > 0 {
+	if !r.refusesDamage(true) || !r.options.IsEnabled(CheckTotals) || r.invalidRowCount > 0 {
 		return nil
 	}
 	for start, end := 0, 0; start < len(obligations); start = end {
@@ -107,7 +114,7 @@ func (r *Reader) checkGroupSums(path string, obligations []Obligation) error {
 			if end-start < 3 || sum != 2*total.Amount {
 				continue
 			}
-			cause := newDamageError(fmt.Sprintf("is the sum of the %d adjacent rows of %q; delete the row if it is their total", end-start-1, total.Creditor))
+			cause := newDamageError(fmt.Sprintf("is the sum of the %d adjacent rows of %q; delete the row if it is their total", end-start-1, total.Creditor), true)
 			if err := r.reportRowError(&RowError{File: path, Row: total.Row, Column: "id", Value: total.ID, Cause: cause}); err != nil {
 				return err
 			}

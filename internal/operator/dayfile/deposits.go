@@ -15,7 +15,7 @@ func (r *Reader) LoadDeposits(path string) (*Book, error) {
 	layout := schema{
 		columns:         []string{"id", "participant", "ledger", "amount", "currency"},
 		requiredColumns: []string{"id", "participant", "amount"},
-		headerNames:     r.options.HeaderNames, numberColumn: "amount", hasDirections: true,
+		headerNames:     r.options.HeaderNames, numberColumn: "amount", hasDirections: true, hasControlTotal: true,
 	}
 	if r.options.Ledger == 0 && len(r.options.CurrencyLedgers) == 0 {
 		layout.requiredColumns = slices.Insert(layout.requiredColumns, 2, "ledger")

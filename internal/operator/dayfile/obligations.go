@@ -31,6 +31,7 @@ func (r *Reader) getObligationSchema() schema {
 		requiredColumns: []string{"id", "debtor", "creditor", "ledger", "amount"},
 		headerNames:     r.options.HeaderNames,
 		numberColumn:    "amount",
+		hasControlTotal: true,
 	}
 	isOptional := map[string]bool{
 		"id":     r.options.IsOffline,

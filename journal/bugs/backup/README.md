@@ -5,6 +5,7 @@
 - [The log archive waited for hours for a snapshot that no leader took](archive-needs-later-snapshot.md)
 - [A cut-off log archive gave a backup without confirmed writes](cut-off-archive.md)
 - [Damage elsewhere kept a group from its intact copy](damage-prevents-rebuild.md)
+- [`backup status` on a damaged manifest stopped the backup](damaged-manifest-stops-copies.md)
 - [`accept-loss --without` did not wait for a silent log archive](decision-ignores-silent-archive.md)
 - [A repeated `backup enable` reset the retention, or replaced the key](enable-resets-settings.md)
 - [Moved days were not verified, had no second copy, and could go to an empty mount point](moved-days.md) (known issue)
@@ -14,6 +15,7 @@
 - [A replaced log archive deleted its successor's chunks](replaced-archive-prunes.md)
 - [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
 - [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
+- [The status was 0 although a moved day was damaged](status-misses-moved-day.md)
 - [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
 - [`backup verify` checked an earlier location](verify-in-outdated-directory.md)
 - [A rebuild lost confirmed writes while the group's time stood still](witness-without-index.md)

@@ -10,6 +10,7 @@
 - [The Python example stopped at a reply without a verdict](example-stops-on-broken-reply.md)
 - [A saved file was posted or deposited again](id-spellings.md)
 - [An import dropped rows without a word](import-drops-rows.md)
+- [An import gave up 20 s into one ledger's outage](import-gives-up-in-outage.md)
 - [An import hid the quota that had stopped it](import-hides-quota.md)
 - [An import posted euros as dollars](import-ignores-header-currency.md)
 - [An import posted what its file did not mean](import-misreads-files.md)
@@ -29,3 +30,4 @@
 - [Imports that could not finish](needless-refusals.md)
 - [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)
 - [`INV-1` was posted beside a stored `="INV-1"`](text-beside-stored-formula.md)
+- [`--expect-total` made `net` accept a cut balance](total-accepts-cut-balance.md)

@@ -1,0 +1,11 @@
+# `--expect-total` made `net` accept a cut balance
+
+**Found by** an independent test of the checks for damaged files.
+
+**Symptom.** With the flag, `net` planned with a last balance of 5 instead of 500.00. Without it, the error recommended that flag.
+
+**Cause.** The total covers only the obligations, but turned off the check of every file, also in `replay`.
+
+**Fix.** It does so only for a file that it covers, and only that file's error recommends it.
+
+**Test.** `TestNetRefusesACutOrShiftedFile`.
