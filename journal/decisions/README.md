@@ -3,6 +3,7 @@
 - [Actors on events, and searches by counterparty](actors-and-search.md)
 - [Apply the netting window only where it pays](adaptive-netting-window.md)
 - [Cycles are admitted by measured capacity](admission-by-capacity.md)
+- [What a posting costs in a ledger's `Apply`](apply-cost.md)
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [The audit continues from a checkpoint](audit-checkpoints.md)
