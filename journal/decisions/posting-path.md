@@ -80,7 +80,7 @@ These are computed from the profiles at 420,000 postings/s. The outcome tracker 
 On 24 machines at 1.1 million postings/s, the gateway of ledger 1 refused 8% of its writes, and at either rate the first 12 s had a p99 of 2.5 to 4 s. The ledger's leader refused in only four
 of the first 45 seconds. Most other refusals came in or after a second in which that gateway's netting delay rose, so the likely source is the posting limiter. No counter tells the sources apart.
 
-- At the start, the delay passed the limiter's threshold in the second second. Its throughput was an average over 2 s, in the first of which nothing can have been processed. It then admitted a third of the load.
+- At the start, the delay passed the limiter's threshold in the second second. Its throughput was an average over 2 s, in the first of which nothing can have been processed. Ledger 1 then got about a quarter of its load, which a stall of the runner may also explain.
 - Later, one runner sent nothing to ledger 1 for up to 2 s, without any refusal or lag, and then twice its rate. In the limiter's model such a catch-up ends as early as the capacity allows.
 
 | Option | In the model, with a stall of 0.4 s one second after a cold start | `posting-overload` on four cores, alternating: the worst second |
