@@ -24,6 +24,15 @@ The runs resumed from the ledgers' state at second 20, on a machine with a load 
 | Half as many workers for events and links | 4% less CPU time, and no longer steps, in three runs at 540,000 |
 | The planning goroutine starts every worker and waits. Go had kept the last one for its thread, and another thread took that only after a sleep, which a node's timer slack extends to 1 ms | 525 and 536 instead of 573 and 574 ns |
 
+All changes together, on a new seed, alternately: the first 8 s at 1.1 million postings/s, with 7 workers and a node's timer slack. A new market has more long cycles than the one above. The value differs by under 0.05%.
+
+| | Wall time for a posting, us | CPU time of applying, planning and jobs, us | Legs, million | Legs on ledger 1 |
+|---|---|---|---|---|
+| Before | 0.77, 0.77, 0.69 | 2.7, 2.8, 2.6 | 9.31, 9.39, 9.38 | 2.35, 2.37, 2.38 |
+| After | 0.65, 0.65, 0.58 | 1.8, 1.8, 1.6 | 8.73, 8.73, 8.76 | 2.17, 2.16, 2.17 |
+
+With `-time-factor 2`, which is a machine of half the speed, the p99 until planned was 0.72 instead of 1.10 s (one run each, from second 20).
+
 ## What failed, or was not built
 
 | Attempt | Result |
@@ -42,3 +51,6 @@ Ledger 1's loop was at 100%. Of its 0.73 us for a posting, following cycles took
 
 One worker needs only 0.95 us in all, and seven need 1.45 us of CPU time to halve that. The stages divide the state differently, so its lines move between cores, and a parallel stage lasts only 1 to 3 ms, of which a woken thread
 misses a part. Threads that each own a part of the state for good would avoid both. The standby takes 0.65 us, a third of it to remove arcs on one goroutine.
+
+On one saturated machine, at 540,000 postings/s on 27 cores, the goroutine was 69-93% busy while the whole active finder used 1.5 cores. Its steps took 15 to 45 ms, probably waiting for workers that had no core.
+The p99 until a cycle was submitted was 0.88 s, against 0.59 s in the benchmark. That run passed its audit.

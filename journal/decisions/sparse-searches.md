@@ -27,6 +27,13 @@ The benchmark runs resumed from the ledgers' state at second 70. "A search" is t
 | AVX2 copies the lines and tests the arcs | A search: 9.0-9.2 to 6.1-6.2 us |
 | [Commits without a common lock](concurrent-commits.md) | The lock had been 6% of the CPU time on a loaded cluster. Not timed alone on `sparse` |
 
+All changes together, on a new seed, alternately: 6 s of traffic from second 65 on, with 7 workers and a node's timer slack. The legs and the value differ by at most 0.1%.
+
+| | CPU time of applying and planning, s | Wall time of the planning goroutine, s |
+|---|---|---|
+| Before | 21.4, 21.0, 20.9 | 5.5, 5.5, 5.5 |
+| After | 10.4, 10.4, 9.8 | 2.8, 3.1, 2.6 |
+
 ## What failed, and wrong guesses
 
 - **"The steps' barrier wastes the cores."** With a busy loop on each of its 7 cores, the benchmark's steps took 2.1 times as long, which is their fair share. So searches that run beside the changes of the graph, which need

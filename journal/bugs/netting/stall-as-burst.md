@@ -19,3 +19,7 @@ the same benchmark was back to its usual window and cycles in flight within 2 s 
 [several-runners.md](../../decisions/several-runners.md) saw a few such cycles from 500,000 postings/s on. Those runs had legs of at most 64 obligations, which probably explains them.
 With 220 ms from a plan to its grant on ledger 1, 12 s of `bench/netting` at 540,000 postings/s had a longest delay of 27.4 s with 64 obligations. With today's 250 it was 3.1 s, from the
 growth of the in-flight limit at the start. At 1.1 million postings/s the busiest pair [exceeds those too](../../decisions/pair-window.md): 6.5 s after 8 s of traffic. Each figure is one run.
+
+## Unrelated cycles during an import
+
+This delay was not worked on. With `bench dense-import --participants 600` on 7 shared cores, alternately, the longest was 1.4, 1.5, 2.9 and 1.6 s before these changes, and 1.9, 1.3, 1.8 and 3.6 s after them.
