@@ -279,6 +279,8 @@ type WitnessReport struct {
 	IsArchiveSilent bool `protobuf:"varint,23,opt,name=is_archive_silent,json=isArchiveSilent,proto3" json:"is_archive_silent,omitempty"`
 	// Set only in a replica's marker file: the latest time of a commit that the last accepted loss has given up.
 	AcceptedTimeMs int64 `protobuf:"varint,24,opt,name=accepted_time_ms,json=acceptedTimeMs,proto3" json:"accepted_time_ms,omitempty"`
+	// The last value of saved_commit before the query's restart_time_ms, which a commit from the node's log has replaced.
+	ReplacedCommit *SavedCommit `protobuf:"bytes,25,opt,name=replaced_commit,json=replacedCommit,proto3" json:"replaced_commit,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *WitnessReport) GetAcceptedTimeMs() int64 {
 		return x.AcceptedTimeMs
 	}
 	return 0
+}
+
+func (x *WitnessReport) GetReplacedCommit() *SavedCommit {
+	if x != nil {
+		return x.ReplacedCommit
+	}
+	return nil
 }
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
@@ -1647,8 +1656,10 @@ type MemberStatus struct {
 	DelayNs int64 `protobuf:"varint,90,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	// A majority may have rebooted with old disks, and only the silent log archive keeps the replica fenced.
 	AwaitsArchive bool `protobuf:"varint,95,opt,name=awaits_archive,json=awaitsArchive,proto3" json:"awaits_archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica is fenced until the machines' clocks are synchronized, because it would start with a gap in its time.
+	AwaitsTimeSource bool `protobuf:"varint,96,opt,name=awaits_time_source,json=awaitsTimeSource,proto3" json:"awaits_time_source,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -1884,6 +1895,13 @@ func (x *MemberStatus) GetAwaitsArchive() bool {
 	return false
 }
 
+func (x *MemberStatus) GetAwaitsTimeSource() bool {
+	if x != nil {
+		return x.AwaitsTimeSource
+	}
+	return false
+}
+
 // ArchiveStatus is a leader's view of its group's log archive.
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2069,9 +2087,11 @@ type MemberReport struct {
 	// Set in an answer, unless all replicas share a machine.
 	Candidacy *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
 	// Set in an answer by a follower that can skip its backlog with a snapshot: the size of its unapplied log.
-	BacklogBytes  int64 `protobuf:"varint,91,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BacklogBytes int64 `protobuf:"varint,91,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// Set in an answer: the sender's machine has just booted, and its time source has yet to correct its wall clock.
+	IsTimeSourcePending bool `protobuf:"varint,92,opt,name=is_time_source_pending,json=isTimeSourcePending,proto3" json:"is_time_source_pending,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -2389,6 +2409,13 @@ func (x *MemberReport) GetBacklogBytes() int64 {
 		return x.BacklogBytes
 	}
 	return 0
+}
+
+func (x *MemberReport) GetIsTimeSourcePending() bool {
+	if x != nil {
+		return x.IsTimeSourcePending
+	}
+	return false
 }
 
 // Candidacy says how well a replica would serve as the leader, or a finder as the active one.
@@ -3216,7 +3243,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xb1\x05\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xf3\x05\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -3233,7 +3260,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x15 \x01(\x04R\x0ecommittedIndex\x12+\n" +
 	"\x12in_memory_since_ms\x18\x16 \x01(\x03R\x0finMemorySinceMs\x12*\n" +
 	"\x11is_archive_silent\x18\x17 \x01(\bR\x0fisArchiveSilent\x12(\n" +
-	"\x10accepted_time_ms\x18\x18 \x01(\x03R\x0eacceptedTimeMs\"}\n" +
+	"\x10accepted_time_ms\x18\x18 \x01(\x03R\x0eacceptedTimeMs\x12@\n" +
+	"\x0freplaced_commit\x18\x19 \x01(\v2\x17.cervane.v1.SavedCommitR\x0ereplacedCommit\"}\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
@@ -3337,7 +3365,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\x81\t\n" +
+	"\b_version\"\xaf\t\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -3369,13 +3397,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopy\x12-\n" +
 	"\x12awaits_predecessor\x18V \x01(\bR\x11awaitsPredecessor\x12\x19\n" +
 	"\bdelay_ns\x18Z \x01(\x03R\adelayNs\x12%\n" +
-	"\x0eawaits_archive\x18_ \x01(\bR\rawaitsArchiveJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
+	"\x0eawaits_archive\x18_ \x01(\bR\rawaitsArchive\x12,\n" +
+	"\x12awaits_time_source\x18` \x01(\bR\x10awaitsTimeSourceJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xea\r\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9f\x0e\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3421,7 +3450,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x12#\n" +
-	"\rbacklog_bytes\x18[ \x01(\x03R\fbacklogBytesB\x11\n" +
+	"\rbacklog_bytes\x18[ \x01(\x03R\fbacklogBytes\x123\n" +
+	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePendingB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\xf0\x01\n" +
 	"\tCandidacy\x12\x1f\n" +
@@ -3589,59 +3619,60 @@ var file_cervane_v1_replica_proto_depIdxs = []int32{
 	10, // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
-	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	37, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	38, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
-	13, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
-	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	15, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	20, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
-	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	36, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	25, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	39, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	24, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	36, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	28, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
-	27, // 19: cervane.v1.MemberReport.candidacy:type_name -> cervane.v1.Candidacy
-	26, // 20: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	29, // 21: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	31, // 22: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	33, // 23: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	36, // 24: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	35, // 25: cervane.v1.LogEntry.witnessed_commits:type_name -> cervane.v1.GroupCommit
-	7,  // 26: cervane.v1.GroupCommit.commit:type_name -> cervane.v1.SavedCommit
-	7,  // 27: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	6,  // 28: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	14, // 29: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	17, // 30: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	19, // 31: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	11, // 32: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	11, // 33: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	11, // 34: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	11, // 35: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	30, // 36: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	11, // 37: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
-	32, // 38: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 39: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	16, // 40: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	12, // 41: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	21, // 42: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	22, // 43: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	23, // 44: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	12, // 45: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	11, // 46: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	11, // 47: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	18, // 48: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
-	11, // 49: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 50: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 3: cervane.v1.WitnessReport.replaced_commit:type_name -> cervane.v1.SavedCommit
+	5,  // 4: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
+	37, // 5: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	38, // 6: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	13, // 7: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	0,  // 8: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
+	15, // 9: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	20, // 10: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	1,  // 11: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
+	36, // 12: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	25, // 13: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
+	39, // 14: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	24, // 15: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	36, // 16: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	7,  // 17: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	2,  // 18: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
+	28, // 19: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	27, // 20: cervane.v1.MemberReport.candidacy:type_name -> cervane.v1.Candidacy
+	26, // 21: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	29, // 22: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	31, // 23: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	33, // 24: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	36, // 25: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	35, // 26: cervane.v1.LogEntry.witnessed_commits:type_name -> cervane.v1.GroupCommit
+	7,  // 27: cervane.v1.GroupCommit.commit:type_name -> cervane.v1.SavedCommit
+	7,  // 28: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 29: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	14, // 30: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	17, // 31: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	19, // 32: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	11, // 33: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	11, // 34: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	11, // 35: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	11, // 36: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	30, // 37: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	11, // 38: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
+	32, // 39: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 40: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	16, // 41: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 42: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	21, // 43: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	22, // 44: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	23, // 45: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 46: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 47: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 48: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	18, // 49: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
+	11, // 50: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 51: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	41, // [41:52] is the sub-list for method output_type
+	30, // [30:41] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
