@@ -135,7 +135,8 @@ func (c *Core) updateThrottling() {
 		// growth at each dip would let a slow follower fall behind.
 		b.growthBytes = min(b.growthBytes, retainedGrowthShare*limitBytes)
 	}
-	b.growthBytes = min(b.growthBytes, maxGrowthShare*limitBytes)
+	// The surcharge alone must not throttle for a follower that is never idle, but has a short queue.
+	b.growthBytes = min(b.growthBytes, maxGrowthShare*min(limitBytes, float64(b.queuedBytes)))
 	b.requestsThrottling = b.growthBytes > limitBytes && !isTooSlow && now-b.progressAt < maxApplySilence &&
 		b.throttledShare < maxThrottledShare
 }

@@ -50,6 +50,21 @@ func TestSlowMajorityThrottlesItsLeader(t *testing.T) {
 	}
 }
 
+func TestBusyFollowersWithShortQueuesThrottleNothing(t *testing.T) {
+	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
+	leader, followers := g.getRoles()
+	share := 0.0
+	for _, isStalled := range []bool{true, false} {
+		for _, follower := range followers {
+			follower.isApplyStalled, follower.applyBytesPerStep = isStalled, loadBytesPerStep*101/100
+		}
+		share += g.offerLoad(leader, 700*time.Millisecond)
+	}
+	if share += g.offerLoad(leader, 25*time.Second); share != 0 {
+		t.Errorf("refused_share=%.2f, expected 0", share)
+	}
+}
+
 func TestFailedOrRecoveringFollowerThrottlesNothing(t *testing.T) {
 	for name, injectFault := range map[string]func(follower *testMember){
 		"none":               func(*testMember) {},
