@@ -70,7 +70,7 @@
 - [Job leases beside faults](job-leases.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
 - [Why latency grew with the length of a run](latency-of-long-runs.md)
-- [Where leaders run](leader-preference.md) (known issue)
+- [Where leaders run](leader-preference.md)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)
@@ -95,6 +95,7 @@
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Recovering from members' overload, and from a gateway's failure](overload-recovery.md) (known issue)
 - [Under overload the gateway refuses first](overload.md)
+- [Roles leave an overloaded or starved machine](overloaded-roles.md)
 - [The number of obligations that a leg pays](pair-window.md) (known issue)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Peak memory against release 0.4.0](peak-memory.md)

@@ -36,6 +36,8 @@ The SDK has since learnt to leave a starved gateway, and the scenario's p99 reco
 A transfer after three rounds instead of five, if the delay exceeds the other's double by 100 ms, was tried and not kept. At 2,000 cycles/s on four cores of an overloaded machine, alternating runs had
 gaps of 2.9, 2.2 and 2.3 s with it, and 2.2, 2.5 and 5.4 s without. With it, each gap ended 2 to 4 s after the fault's start, so no transfer that needs a few rounds prevents it.
 
+[overloaded-roles.md](overloaded-roles.md) has the later rules, with which the scenario passes.
+
 ## The gap after a site's loss
 
 | Cause | Change |

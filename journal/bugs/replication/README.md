@@ -50,6 +50,7 @@
 - [A witness that was still starting missed a rollback](slow-witness.md)
 - [Failed snapshot transfers were repeated at once](snapshot-retries.md)
 - [A restarted group chose a time that the others did not have](start-time-regressions.md)
+- [A starved leader kept its role for seconds](starved-leader.md)
 - [The term IDs of a witness that answered in time were not compared](survey-ignores-witnessed-terms.md)
 - [Two lost disks of three gave an old balance](two-disks-lost.md)
 - [A group stopped although a majority was running](two-members-stop.md)

@@ -41,6 +41,7 @@ type election struct {
 	// checkedAt is the time at which the timer was last found not to be due.
 	checkedAt time.Duration
 	gaps      gapTracker
+	stall     leaderStall
 
 	leaderID          uint64
 	leaderChangedAt   time.Duration
@@ -94,9 +95,11 @@ func (c *Core) observeForElection(message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= c.hardState.GetTerm() {
 			c.election.backoffShift = 0
+			c.observeLeaderStall(message)
 			c.election.gaps.observeMessage(c.now.Monotonic, 2*c.getElectionTimeout())
 			c.election.leaseExpiresAt = c.now.Monotonic + c.getSilenceTimeout()*3/4
 			c.postponeElection()
+			c.distrustStalledLeader(message)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if c.state.RaftState == raft.StateFollower && c.now.Monotonic >= c.election.leaseExpiresAt {

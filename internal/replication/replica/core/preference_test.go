@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/cervane/cervane/internal/replication/succession"
 )
 
@@ -211,6 +213,24 @@ func TestStarvedLeaderMovesWithinThreeStalls(t *testing.T) {
 	startedAt := g.now
 	// The election takes two round trips of 80 ms.
 	g.runWithSites(3*period+200*time.Millisecond, func(m *testMember) { m.isPaused = (g.now-startedAt)%period < period-runTime })
+	g.expectLeaderSites(1)
+}
+
+// The leader's first message after a stall arrives during the pre-vote that the stall has caused.
+func TestFollowersReplaceALeaderThatResumesOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	g := startSiteGroup(t, 3)
+	isStalled := true
+	g.getStall = cutLinks(func() bool { return isStalled }, 0, 1, 2)
+	for !slices.ContainsFunc(g.members, func(m *testMember) bool { return m.core.state.RaftState == raft.StatePreCandidate }) {
+		g.runWithSites(testStep, nil)
+	}
+	isStalled = false
+	g.leader.core.callRaft(g.leader.core.raft.Tick)
+	g.runWithSites(20*time.Millisecond, nil)
+	isStalled = true
+	// This is less than another timeout and an election.
+	g.runWithSites(testElectionTimeout*2/3, nil)
 	g.expectLeaderSites(1)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/replication/succession"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -29,7 +30,7 @@ type renewal struct {
 	holder      string
 	expiresAtMS int64
 	seenAt      time.Time
-	// isUnreachable is true if the holder has failed the last probe since.
+	// isUnreachable is true if the holder has failed the last probe since, or has answered that it is starved.
 	isUnreachable atomic.Bool
 }
 
@@ -55,9 +56,10 @@ func (r *Role) watchHolder(ctx context.Context) error {
 			continue
 		}
 		probeContext, cancel := context.WithTimeout(ctx, holderProbeTimeout)
-		_, err = pb.NewFinderServiceClient(finders[holder.Member-1]).GetCandidacy(probeContext, &pb.GetFinderStatusRequest{})
+		candidacy, err := pb.NewFinderServiceClient(finders[holder.Member-1]).GetCandidacy(probeContext, &pb.GetFinderStatusRequest{})
 		cancel()
-		last.isUnreachable.Store(status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded)
+		last.isUnreachable.Store(status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded ||
+			candidacy.GetDelayNs() >= int64(succession.MinStall))
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func (r *Role) followPreference(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
 		delay, isStarved := r.sleepForRound(ctx, startedAt, &starvation)
 		if ctx.Err() != nil {
-			return nil
+			break
 		}
 		now, isActive, preference := time.Since(startedAt), r.holdsLease.Load(), r.config.GetPreference()
 		if isActive && !wasActive {
@@ -133,6 +133,7 @@ func (r *Role) followPreference(ctx context.Context) error {
 			candidates = nil
 		}
 	}
+	return nil
 }
 
 // pollCandidates returns an element for each finder. This one, and one that hears fewer ledgers, has no candidacy.
