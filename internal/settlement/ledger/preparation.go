@@ -98,13 +98,10 @@ type preparer struct {
 	// names lists the parties of the current chunk, and numbers their accounts.
 	names   []string
 	numbers [debts.SideCount * chunkSize]int32
-	// These are parallel lists for buildProbes.
-	postKeys   []machine.IDKey
-	postProbes []*debts.Probe
-	mayBeUsed  [chunkSize]bool
-	// rows is nil unless the entry has started with deferred obligations. rowKeys serves screenDeferredPosts.
-	rows    machine.RowStore
-	rowKeys [chunkSize]machine.RowKey
+	// rows is nil unless the entry has started with deferred obligations. rowKeys and mayBeUsed serve screenDeferredPosts.
+	rows      machine.RowStore
+	rowKeys   [chunkSize]machine.RowKey
+	mayBeUsed [chunkSize]bool
 }
 
 // prepareChunk overwrites chunk with the items at reader, which it advances.

@@ -12,7 +12,7 @@ import (
 
 // With workers, an entry passes five stages, of which only the third runs on the applying goroutine:
 //
-//  1. Chunks of commands are prepared (preparation.go).
+//  1. Chunks of commands are prepared (preparation.go), and further tasks build their probes.
 //  2. Each partition answers its probes of a chunk (workers_probes.go).
 //  3. The commands are decided in order. They change swaps and funds, and fill blocks with operations and records.
 //  4. Each partition executes its operations of a block (debts.Batch).

@@ -35,17 +35,19 @@ type chunkSource struct {
 	pool    *tasks.Pool
 	history machine.History
 	// ahead has the next chunks, of which the first probedCount have their probeTasks.
-	ahead           compact.Queue[*scheduledChunk]
-	probedCount     int
-	lastPreparation *tasks.Task
+	ahead                          compact.Queue[*scheduledChunk]
+	probedCount                    int
+	lastPreparation, lastScreening *tasks.Task
 	// current may be nil.
 	current *scheduledChunk
 
 	// With workers, the remaining fields belong to their tasks.
-	_        compact.CacheLinePad
-	preparer preparer
-	reader   chunkReader
-	requests []machine.Request
+	_            compact.CacheLinePad
+	preparer     preparer
+	reader       chunkReader
+	requests     []machine.Request
+	_            compact.CacheLinePad
+	probeBuilder probeBuilder
 }
 
 func (s *chunkSource) startPreparing(pool *tasks.Pool, requests []machine.Request, history machine.History) {
@@ -60,7 +62,7 @@ func (s *chunkSource) stopPreparing() {
 		recycleChunk(s.ahead.Pop())
 	}
 	s.probedCount = 0
-	s.pool, s.history, s.requests, s.lastPreparation = nil, nil, nil, nil
+	s.pool, s.history, s.requests, s.lastPreparation, s.lastScreening = nil, nil, nil, nil, nil
 }
 
 func recycleChunk(chunk *scheduledChunk) {
@@ -86,7 +88,13 @@ func (s *chunkSource) schedulePreparations() {
 	for s.ahead.GetLength() < preparedChunkCount {
 		chunk := chunkPool.Get().(*scheduledChunk)
 		s.lastPreparation = s.pool.Add(func() { s.prepareNext(chunk) }, s.lastPreparation)
-		chunk.preparation = s.lastPreparation
+		// Screening a post's ID takes as long as preparing it, and either takes longer than deciding it.
+		s.lastScreening = s.pool.Add(func() {
+			if !chunk.isPastEnd {
+				s.probeBuilder.buildProbes(&chunk.preparedChunk, s.history)
+			}
+		}, s.lastScreening, s.lastPreparation)
+		chunk.preparation = s.lastScreening
 		s.ahead.Push(chunk)
 	}
 }
@@ -98,7 +106,6 @@ func (s *chunkSource) prepareNext(chunk *scheduledChunk) {
 	chunk.isPastEnd = s.reader.isFinished
 	if !chunk.isPastEnd {
 		s.preparer.prepareChunk(&s.reader, &chunk.preparedChunk)
-		s.preparer.buildProbes(&chunk.preparedChunk, s.history)
 	}
 }
 

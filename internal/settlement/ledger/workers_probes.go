@@ -28,8 +28,15 @@ func (c *chunkProbes) addProbe(index int, parties [debts.SideCount]int32, value,
 	return added
 }
 
+// probeBuilder holds the parallel lists of buildProbes.
+type probeBuilder struct {
+	postKeys   []machine.IDKey
+	postProbes []*debts.Probe
+	mayBeUsed  [chunkSize]bool
+}
+
 // buildProbes follows prepareChunk.
-func (p *preparer) buildProbes(chunk *preparedChunk, history machine.History) {
+func (p *probeBuilder) buildProbes(chunk *preparedChunk, history machine.History) {
 	probes, exactCheckCount := &chunk.probes, 0
 	for number := range probes.lists {
 		if probes.lists[number] == nil {
