@@ -27,3 +27,21 @@ interval gets one thread for each 0.6 cores of it, and no worker below 1.0, wher
 | Stop below 25% | Where workers wait for a core they shorten the loop little, and would then never stop. |
 | Predict from the bytes of the entries and the last cost without workers | That cost goes stale as the state grows, and measuring it again takes an interval without workers at full load. |
 | Read each task's CPU time instead of its elapsed time | Two system calls for each task, and a goroutine may change its thread. The loop's own time is elapsed time too. |
+
+## The chain of preparation
+
+On machines of 8 cores at 340,000 postings/s, ledger 1's loop was 75 to 100% busy, and a profile of 6 s had 36% of it waiting for the next chunk, or running tasks meanwhile. Preparing the chunks was one chain
+of tasks, 60% busy and mostly with posts. Two thirds of it screened their IDs in history's filters, at 1.1 us each; [merge-bytes.md](merge-bytes.md) has since made that cheaper.
+Screening and building the probes now form a second chain.
+
+The replay has few filters, so a busy loop added their cost. Each figure is the mean elapsed time of three runs with three workers, in which the variants took turns.
+
+| Added for each post | One chain | Two chains | Only decoding in a chain, and the rest in any order |
+|---|---|---|---|
+| About 1.1 us | 2,030 ns | 1,760 ns | |
+| About 0.45 us | 1,601; 1,514 | 1,550; 1,504 | 1,782 |
+| The same, on overloaded cores | 2,103 | 2,078 | 2,245 |
+| None; two workers | 1,464 | 1,463 | |
+
+The last design was slower unless screening was at its dearest. Its loop slept more, presumably for the locks of the names and of history, which several workers then hold. A fourth worker saved 2% for 14% more CPU time.
+Neither change of this entry has been measured alone on separate machines. There the loop's own part was 1.75 us, of which storing used IDs is a fifth; that could move to a worker next.
