@@ -59,21 +59,22 @@ func (e *legEvent) hashAmounts(digest fingerprint) fingerprint {
 		addNumber(uint64(purpose.FromSlice)).addNumber(uint64(purpose.ToSlice))
 }
 
-// HasUnclaimedPendingSlices reports whether state has pending slices that need a leg on the ledger that keeps it.
-func HasUnclaimedPendingSlices(state *pb.Trade) bool {
+// hasUnclaimedPendingSlices reports whether state has pending slices that need a leg on the ledger that keeps it.
+func hasUnclaimedPendingSlices(state *pb.Trade) bool {
 	return state.PendingSliceCount > 0 && state.SettledSliceCount+state.PendingSliceCount > state.UnconfirmedSwap.GetToSlice()
 }
 
 func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	first, second := event.GetFirst(), event.GetSecond()
 	key := getTradeKey(hashText(first.GetPayer()), hashText(second.GetPayer()), event.Id)
+	l.observeConfirmation(key, event)
 	previous, isOpen := l.trades.getValue(key)
 	claimedCount := max(event.SettledSliceCount, event.UnconfirmedSwap.GetToSlice())
 	next := trade{
 		firstPayer: hashText(first.GetPayer()), firstAmount: first.GetAmount(), secondAmount: second.GetAmount(), dueAtMS: event.DueAtMs,
 		secondLedger: second.GetLedger(), sliceCount: event.SliceCount, settledCount: claimedCount,
 		isMatched:    first.GetIsPosted() && second.GetIsPosted(),
-		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: HasUnclaimedPendingSlices(event),
+		isCancelling: first.GetCancelRequested() && second.GetCancelRequested(), isInFlight: hasUnclaimedPendingSlices(event),
 	}
 	previous.isMatched, previous.isCancelling = previous.isMatched || next.isMatched, next.isCancelling
 	switch {
@@ -137,6 +138,11 @@ func (l *ledgerAudit) applyPurpose(event *legEvent, previous pb.LegState) {
 		return
 	}
 	key := getTradeKey(event.payer, event.payee, purpose.TradeId)
+	if next == pb.LegClaimed && !isCompletion(event) {
+		l.unconfirmedSwaps[key] = unconfirmedSwap{
+			toSlice: purpose.ToSlice, secondLedger: slices.Max(event.Terms.Ledgers), sinceMS: max(l.timeMS, event.Terms.FirstTimeoutMs),
+		}
+	}
 	state, isOpen := l.trades.getValue(key)
 	if !isOpen && (l.isTruncated() || isCompletion(event)) {
 		return

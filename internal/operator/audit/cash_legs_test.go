@@ -175,6 +175,70 @@ func TestListedTradeWithPendingSlicesNeedsALeg(t *testing.T) {
 	}
 }
 
+func markUnconfirmed(trade *pb.Trade) {
+	trade.PendingSliceCount, trade.UnconfirmedSwap = 1, &pb.UnconfirmedSwap{SubmissionId: "swap", ToSlice: 1}
+}
+
+func settleFirstSlice(trade *pb.Trade) {
+	trade.SettledSliceCount, trade.First.Paid, trade.Second.Paid = 1, 50, 40
+}
+
+func TestClaimedSlicesMustBeConfirmed(t *testing.T) {
+	t.Parallel()
+	const longDelayMS = 10 * maxConfirmationDelayMS
+	for name, testCase := range map[string]struct {
+		editEvent     func(*pb.Trade)
+		delayMS       int64
+		hasOutage     bool
+		expectedCheck string
+	}{
+		"confirmed":                   {editEvent: settleFirstSlice, delayMS: longDelayMS},
+		"recent":                      {editEvent: markUnconfirmed},
+		"without an event":            {delayMS: longDelayMS, expectedCheck: "debt"},
+		"reported as unconfirmed":     {editEvent: markUnconfirmed, delayMS: longDelayMS, expectedCheck: "debt"},
+		"outage of the second ledger": {delayMS: longDelayMS, hasOutage: true},
+	} {
+		h := newTestHistory()
+		trade := h.addMatchedTrade(func(*pb.Trade) {})
+		legs := swap.BuildTradeSwap("swap", trade, 1).Legs
+		events := h.settleCashLegs("swap", legs, claimed, claimed)
+		h.addOutcome(&testCycle{terms: events[0].Terms, legs: legs}, statusSettled).Amount = events[0].Terms.Amount
+		if testCase.editEvent != nil {
+			h.addTradeEvent(trade, testCase.editEvent)
+		}
+		if outage := (Outage{Ledger: 2, StartMS: h.nowMS, EndMS: h.nowMS + testCase.delayMS}); testCase.hasOutage {
+			h.addOutage(outage)
+		}
+		h.nowMS += testCase.delayMS
+		h.addTransfer(1, "later", issuer, "p0", 1)
+		t.Run(name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
+	}
+}
+
+func TestListedSwapFromBeforeThePeriodMustBeConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, isConfirmed := range []bool{false, true} {
+		h, _ := createTruncatedHistory()
+		trade := &pb.Trade{
+			Id: "fx", State: pb.TradeMatched, SliceCount: 2,
+			First:  &pb.TradeSide{Payer: "p0", Ledger: 1, Amount: 100, IsPosted: true},
+			Second: &pb.TradeSide{Payer: "p1", Ledger: 2, Amount: 80, IsPosted: true},
+		}
+		h.nowMS += 10 * maxConfirmationDelayMS
+		if h.addTransfer(1, "later", issuer, "p0", 1); isConfirmed {
+			h.addTradeEvent(trade, settleFirstSlice)
+		}
+		markUnconfirmed(trade)
+		auditor := New(h.config)
+		auditor.WatchTradeLegs(1)
+		h.feedAuditors(false, auditor)
+		auditor.ObserveOpenTrades(1, []*pb.Trade{trade}, nil)
+		if report := auditor.Finish(h.nowMS); report.Passed != isConfirmed {
+			t.Errorf("is_confirmed=%t gives error=%v, expected one only without a confirmation", isConfirmed, report.GetError())
+		}
+	}
+}
+
 func TestClosedTradeMustNotOpenAgain(t *testing.T) {
 	t.Parallel()
 	h, useOneSlice := newTestHistory(), func(trade *pb.Trade) { trade.SliceCount = 1 }
@@ -246,15 +310,16 @@ func TestProviderStaysWithinItsLimit(t *testing.T) {
 		steps         []step
 		expectedCheck string
 	}{
-		"up to the limit":            {[]step{pay(60), pay(40)}, ""},
-		"beyond the limit":           {[]step{pay(60), pay(41)}, "debt"},
-		"after a refund":             {[]step{move("p0", "p1", 60, refunded), pay(100)}, ""},
-		"after a receipt":            {[]step{move("p1", "p0", 30, claimed), pay(130)}, ""},
-		"after a refunded receipt":   {[]step{move("p1", "p0", 30, refunded), pay(101)}, "debt"},
-		"after the same limit":       {[]step{pay(100), setLimit(100), pay(100)}, ""},
-		"receipt before an event":    {[]step{move("p1", "p0", 30, claimed), changeReserve, pay(130)}, ""},
-		"excess after an event":      {[]step{pay(100), changeReserve, pay(100)}, "debt"},
-		"receipt before a new limit": {[]step{move("p1", "p0", 30, claimed), setLimit(50), pay(51)}, "debt"},
+		"up to the limit":               {[]step{pay(60), pay(40)}, ""},
+		"beyond the limit":              {[]step{pay(60), pay(41)}, "debt"},
+		"after a refund":                {[]step{move("p0", "p1", 60, refunded), pay(100)}, ""},
+		"after a receipt":               {[]step{move("p1", "p0", 30, claimed), pay(130)}, ""},
+		"after a refunded receipt":      {[]step{move("p1", "p0", 30, refunded), pay(101)}, "debt"},
+		"after the same limit":          {[]step{pay(100), setLimit(100), pay(100)}, ""},
+		"receipt before an event":       {[]step{move("p1", "p0", 30, claimed), changeReserve, pay(130)}, ""},
+		"excess after an event":         {[]step{pay(100), changeReserve, pay(100)}, "debt"},
+		"receipt before the same limit": {[]step{move("p1", "p0", 30, claimed), setLimit(100), pay(101)}, "debt"},
+		"receipt before a new limit":    {[]step{move("p1", "p0", 30, claimed), setLimit(50), pay(51)}, "debt"},
 	} {
 		h := newTestHistory()
 		for _, ledger := range []uint32{1, 2} {

@@ -40,6 +40,8 @@ type ledgerAudit struct {
 	order       debtOrder
 	trades      largeTable[trade]
 	tradeWatch  tradeWatch `checkpoint:"-"`
+	// unconfirmedSwaps has the keys of trades.
+	unconfirmedSwaps map[fingerprint]unconfirmedSwap
 	// halfPaidTradeCount is the result of ObserveOpenTrades.
 	halfPaidTradeCount int `checkpoint:"-"`
 	openLegs           openLegTable
@@ -74,6 +76,7 @@ func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *c
 	l := &ledgerAudit{
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
 		closeSetOffSums: map[string]*big.Int{}, settings: map[fingerprint]accountSettings{}, order: newDebtOrder(),
+		unconfirmedSwaps: map[fingerprint]unconfirmedSwap{},
 	}
 	l.obligations.source.table, l.writes.applied.source.table = tableObligations|ledger, tableWrites|ledger
 	l.writes.expectsAcknowledgements = !config.Detached
@@ -240,6 +243,7 @@ func (l *ledgerAudit) finishAudit(end *historyEnd) {
 	}
 	l.checkCompletions()
 	l.checkMissingTradeLegs()
+	l.checkUnconfirmedSwaps(end.outages)
 	for _, missing := range l.writes.listUnapplied() {
 		l.addViolation(checkAcknowledgedWrite, "the acknowledged %s is not in the history", missing)
 	}

@@ -9,6 +9,8 @@ import pb "github.com/cervane/cervane/proto/cervane/v1"
 type tradeWatch struct {
 	isActive bool
 	keys     map[fingerprint]bool
+	// reportedKeys has those that have had an event of their own.
+	reportedKeys map[fingerprint]bool
 }
 
 func (w *tradeWatch) addLeg(leg *pb.Leg) {
@@ -19,7 +21,9 @@ func (w *tradeWatch) addLeg(leg *pb.Leg) {
 
 // WatchTradeLegs precedes the reading of the arguments of ObserveOpenTrades.
 func (a *Auditor) WatchTradeLegs(ledger uint32) {
-	a.withLedger(ledger, func(l *ledgerAudit) { l.tradeWatch = tradeWatch{isActive: true, keys: map[fingerprint]bool{}} })
+	a.withLedger(ledger, func(l *ledgerAudit) {
+		l.tradeWatch = tradeWatch{isActive: true, keys: map[fingerprint]bool{}, reportedKeys: map[fingerprint]bool{}}
+	})
 }
 
 // ObserveOpenTrades takes the ledger's trades with pending slices, and its open legs as of a later time. It follows the
@@ -30,8 +34,12 @@ func (a *Auditor) ObserveOpenTrades(ledger uint32, pendingTrades []*pb.Trade, op
 			l.tradeWatch.addLeg(open.Leg)
 		}
 		for _, pending := range pendingTrades {
-			if key := getTradeKey(hashText(pending.First.GetPayer()), hashText(pending.Second.GetPayer()), pending.Id); !l.tradeWatch.keys[key] {
+			key := getTradeKey(hashText(pending.First.GetPayer()), hashText(pending.Second.GetPayer()), pending.Id)
+			if needsLeg := pending.UnconfirmedSwap == nil || hasUnclaimedPendingSlices(pending); needsLeg && !l.tradeWatch.keys[key] {
 				l.halfPaidTradeCount++
+			}
+			if !l.tradeWatch.reportedKeys[key] {
+				l.noteUnconfirmedSwap(key, pending, l.config.SinceMS)
 			}
 		}
 		l.tradeWatch = tradeWatch{}

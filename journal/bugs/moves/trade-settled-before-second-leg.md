@@ -29,3 +29,6 @@ No escrow waits for the confirmation, so an outage of the second ledger delays o
 An independent test of this fix lost the second ledger after the keeper's claim, and ran `complete-legs --abandon`. The trade became `SETTLED`, although that ledger never paid:
 the gateway took an absent record for an expired claim. It now requires the claim, or the used ID that records it for `id_retention`. Such a trade stays `MATCHED` until its leg is completed.
 `TestOnlyAClaimOnTheSecondLedgerConfirmsASwap`.
+
+The same test noticed that the audit passed a trade that stays unconfirmed for ever. It now requires the event that settles a claim's slices within a minute of the swap's first timeout, unless an outage explains the delay.
+After an accepted loss it also lists the trades, for claims from before its period. `TestClaimedSlicesMustBeConfirmed`, `TestListedSwapFromBeforeThePeriodMustBeConfirmed`.

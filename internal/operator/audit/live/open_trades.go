@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/operator/audit"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,12 +15,17 @@ type openTrades struct {
 	legs    []*pb.OpenLeg
 }
 
-// readOpenTrades returns an element for each ledger of status. It reads only those that have accepted a loss.
+// readOpenTrades returns an element for each ledger of status. It reads them only if one has accepted a loss,
+// which may be a trade's second ledger.
 func (f *Follower) readOpenTrades(ctx context.Context, status *pb.ClusterStatus) ([]openTrades, error) {
 	results := make([]openTrades, len(status.Ledgers))
 	hasLoss := func(replica *pb.ReplicaInfo) bool { return len(replica.AcceptedLosses) > 0 }
+	isAnyLost := false
+	for _, ledger := range status.Ledgers {
+		isAnyLost = isAnyLost || slices.ContainsFunc(ledger.Replicas, hasLoss)
+	}
 	for index, ledger := range status.Ledgers {
-		if ledger.Status == nil || !slices.ContainsFunc(ledger.Replicas, hasLoss) {
+		if ledger.Status == nil || !isAnyLost {
 			continue
 		}
 		number, result := uint32(index+1), &results[index]
@@ -30,7 +34,7 @@ func (f *Follower) readOpenTrades(ctx context.Context, status *pb.ClusterStatus)
 			if err != nil {
 				return nil, fmt.Errorf("read the trades of ledger=%d: %w", number, err)
 			}
-			if audit.HasUnclaimedPendingSlices(trade) {
+			if trade.PendingSliceCount > 0 {
 				result.pending = append(result.pending, trade)
 			}
 		}
