@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -67,6 +68,10 @@ func printClosedDay(s *session, day *pb.BusinessDay) error {
 			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up.\n\n", day.Date, closed, unclosed)
 		} else {
 			fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
+		}
+		if !slices.ContainsFunc(day.Ledgers, func(ledger *pb.BusinessDayLedger) bool { return ledger.Totals != nil }) {
+			fmt.Fprintln(writer, "The totals are shown only to a token with the permission read.")
+			return
 		}
 		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID",
 			"PAID BY SET-OFF")

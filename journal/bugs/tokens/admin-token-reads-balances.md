@@ -10,3 +10,7 @@
 A token with `funds` still gets the account of its write, as it could find that balance by withdrawals anyway.
 
 **Test.** `TestAdminTokenWithoutReadGetsNoBalance`.
+
+## The totals of a close
+
+An independent test of this fix noticed that `CloseDay`, which may be repeated for any date, gave such a token the day's totals. They now need `read`, and `day close` says so.

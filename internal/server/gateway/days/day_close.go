@@ -181,7 +181,16 @@ func (s *Service) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	if !access.GetCaller(ctx).MayRead() {
+		removeTotals(day)
+	}
 	return day, nil
+}
+
+func removeTotals(day *pb.BusinessDay) {
+	for _, ledger := range day.Ledgers {
+		ledger.Totals, ledger.IndexSha256 = nil, ""
+	}
 }
 
 // ListDays implements ClearingService.
@@ -205,9 +214,7 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	}
 	if !access.GetCaller(ctx).SeesEverything() {
 		for _, day := range response.Days {
-			for _, ledger := range day.Ledgers {
-				ledger.Totals, ledger.IndexSha256 = nil, ""
-			}
+			removeTotals(day)
 		}
 	}
 	return response, nil
