@@ -242,7 +242,10 @@ func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 		switch {
 		case result.Error == nil && result.Duplicate:
 			j.summary.AlreadyPostedCount++
-		case result.Error != nil && (!j.resubmitsRejected || !isRejectedApproval(result.Error)):
+		case result.Error == nil:
+		case result.Error.Code == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, j.resubmitsRejected && isRejectedApproval(result.Error):
+			j.summary.PendingApprovalCount++
+		default:
 			j.addRejection(row, result.Error)
 		}
 		_ = bar.Add(1) // A failure to draw does not concern the import.

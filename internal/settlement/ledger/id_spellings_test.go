@@ -86,10 +86,20 @@ func TestOperatorsCheckConflictsWithAPendingPost(t *testing.T) {
 	olga, pending := f.asOperator("olga"), &pb.PostCommand{Debtor: "alice", Id: "007", Creditor: "bob", Amount: 50}
 	olga.expectWrite(buildThreshold(10), codeSuccess)
 	olga.expectWrite(pending, codeApprovalPending)
-	posts := []*pb.PostCommand{pending, {Debtor: "alice", Id: "007", Creditor: "bob", Amount: 1}}
+	posts := []*pb.PostCommand{
+		pending, {Debtor: "alice", Id: "007", Creditor: "bob", Amount: 1},
+		{Debtor: "alice", Id: "large", Creditor: "bob", Amount: 11}, {Debtor: "alice", Id: "small", Creditor: "bob", Amount: 10},
+	}
 	for _, isByOperator := range []bool{true, false} {
 		results := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: &pb.PostsQuery{Posts: posts, IsByOperator: isByOperator}}}).PostResults
-		if results[0].Error != nil || (results[1].Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT) != isByOperator {
+		expectedCode := codeSuccess
+		if isByOperator {
+			expectedCode = codeApprovalPending
+		}
+		if results[2].Error.GetCode() != expectedCode || results[3].Error != nil {
+			t.Errorf("is_by_operator=%t: results=%v, expected code=%s only above the threshold", isByOperator, results[2:], expectedCode)
+		}
+		if results[0].Error.GetCode() != expectedCode || (results[1].Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT) != isByOperator {
 			t.Errorf("is_by_operator=%t: results=%v, expected a conflict only for an operator's other fields", isByOperator, results)
 		}
 	}

@@ -17,6 +17,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
 	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
 	var unopenedIndexes []int
+	needsApproval := make([]bool, len(query.Posts))
 	var pendingDigests map[[2]string]uint64
 	if query.IsByOperator {
 		pendingDigests = l.listPendingPosts()
@@ -39,6 +40,8 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		if result.PostResults[index].Error == nil && debtor != compact.None {
 			result.PostResults[index].Error = l.rejectNewDebt(&post, debtor).GetError()
 		}
+		_, isPending := pendingDigests[[2]string{post.Debtor, post.ID}]
+		needsApproval[index] = query.IsByOperator && (isPending || l.needsPostApproval(&post))
 	}
 	ledgerID, lookup := l.config.ID, l.captureDeferred()
 	return func(history machine.HistoryReader) error {
@@ -71,6 +74,11 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			default:
 				result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 					"id=%q of debtor=%q has closed on ledger=%d with other fields", post.ID, post.Debtor, ledgerID)
+			}
+		}
+		for index, answer := range result.PostResults {
+			if needsApproval[index] && answer.Error == nil && !answer.Duplicate {
+				answer.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, "the post would await a second operator on ledger=%d", ledgerID)
 			}
 		}
 		return acceptRestoredPosts(history, query.Posts, result.PostResults)
