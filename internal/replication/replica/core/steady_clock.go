@@ -11,6 +11,12 @@ const (
 	clockSlewDivisor = 10
 )
 
+// GetMaxTimeAdvance bounds the advance of a running group's time in elapsed, with a clock_drift_ppm of up to 1%.
+func GetMaxTimeAdvance(elapsed time.Duration) time.Duration {
+	slewed := elapsed + elapsed/clockSlewDivisor + maxImmediateStep
+	return slewed + slewed/100
+}
+
 // SteadyClock is a wall clock without large steps. A group's time never decreases, and fires timeouts, so a wrong step forward
 // could not be undone, and a step back would stop that time.
 type SteadyClock struct {

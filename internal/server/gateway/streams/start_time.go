@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -28,7 +29,13 @@ func (s *Service) getStartTime(ageMS int64) startTime {
 	if ageMS <= 0 {
 		return startTime{}
 	}
-	return startTime{time.UnixMilli(max(time.Now().UnixMilli()-ageMS, 0)), s.getFileSettings().HistoryRetention}
+	now := time.Now()
+	return startTime{now.Add(-time.Duration(min(ageMS, now.UnixMilli())) * time.Millisecond), s.getFileSettings().HistoryRetention}
+}
+
+// getAge takes the greater of two readings, because the wall clock can step back, and the monotonic clock omits a suspension.
+func (s startTime) getAge() time.Duration {
+	return max(time.Since(s.time), time.Since(s.time.Round(0)))
 }
 
 // acknowledgeRequest sends the response headers with send, before any group is read. Their arrival gives the client an
@@ -60,7 +67,7 @@ func (s startTime) replaceTip(ctx context.Context, group *groupclient.Group, sen
 
 // findCursor returns the cursor after which group has its records from the start on, given its present tipCursor.
 func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tipCursor uint64) (uint64, *pb.Error) {
-	switch age := time.Since(s.time); {
+	switch age := s.getAge(); {
 	case s.time.IsZero():
 		return tipCursor, nil
 	case age > s.retention:
@@ -94,7 +101,7 @@ func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tip
 	return next.afterCursor, err
 }
 
-// convertToGroupTime returns the start by the clock of group, or slightly earlier. It awaits an entry after tipCursor,
+// convertToGroupTime returns the start by the clock of group, or an earlier time. It awaits an entry after tipCursor,
 // whose own time may precede an outage.
 func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Group, tipCursor uint64) (startMS int64, _ *pb.Error) {
 	err := group.Client.Subscribe(ctx, machine.StreamEvents, tipCursor, func(cursor uint64, timeMS int64, _ []byte) error {
@@ -102,7 +109,7 @@ func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Gr
 			return nil
 		}
 		// The age is rounded up.
-		startMS = timeMS - time.Since(s.time).Milliseconds() - 1
+		startMS = timeMS - core.GetMaxTimeAdvance(s.getAge()).Milliseconds() - 1
 		return errRecordRead
 	})
 	if errors.Is(err, errRecordRead) {

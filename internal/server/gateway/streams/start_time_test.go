@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // startGatedProxy returns an address whose connections reach target only after openGate is called. accepted reports
@@ -85,4 +90,49 @@ func TestFollowersFromTheTipSkipNothingBeforeTheirFirstBatch(t *testing.T) {
 			t.Errorf("%s has ended with error=%v, expected the deposit's event", name, err)
 		}
 	}
+}
+
+// checkStartBeforeClockChange deposits just after a start, calls changeClock, and then follows ledger 1 from that start.
+func checkStartBeforeClockChange(t *testing.T, changeClock func(f *apitest.Fixture)) error {
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	startedAt := time.Now()
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "early", 1))
+	changeClock(f)
+	var requestIDs []string
+	sendMarker := sync.OnceFunc(func() { f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "marker", 1)) })
+	request := &pb.StreamLedgerEventsRequest{Ledger: 1, FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds() + 1}
+	err := f.Operator.FollowLedger(apitest.NewTestContext(t), request, func(batch *pb.LedgerEventBatch) error {
+		sendMarker()
+		for _, event := range batch.Events {
+			requestIDs = append(requestIDs, event.GetTransfer().GetRequestId())
+		}
+		if slices.Contains(requestIDs, "marker") {
+			return errLastEvent
+		}
+		return nil
+	})
+	switch {
+	case !errors.Is(err, errLastEvent):
+		return err
+	case !slices.Contains(requestIDs, "early"):
+		return fmt.Errorf("the stream has skipped request_id=early, and has request_ids=%q", requestIDs)
+	}
+	return nil
+}
+
+func TestStartSkipsNoEventWhileTheGroupsTimeRunsFast(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkStartBeforeClockChange(t, func(f *apitest.Fixture) {
+		f.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: 60_000})
+		// The gain must exceed the part of the margin that does not depend on the age.
+		time.Sleep(15 * time.Second)
+	}))
+}
+
+// The shift stands for a reboot of every machine that ends a lag of the group's time.
+func TestKnownIssueStartSkipsNoEventAcrossAJumpOfTheGroupsTime(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "has skipped request_id=early", checkStartBeforeClockChange(t, func(f *apitest.Fixture) {
+		f.AdvanceLedgerClock(1, time.Now().Add(time.Minute))
+	}))
 }
