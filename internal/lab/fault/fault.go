@@ -56,7 +56,7 @@ const (
 	// ActionDuplicate repeats Percent of them.
 	ActionDuplicate Action = "duplicate"
 
-	// ActionClockSkew adds the signed ValueMS to the wall clock.
+	// ActionClockSkew adds the signed ValueMS to the wall clock, or to the time of a whole group; see shiftsGroupTime.
 	ActionClockSkew Action = "clock_skew"
 	// ActionWatcherLag delays by ValueMS what the target ledger's watcher hears.
 	// With a target that is not a ledger, it delays every watcher.
@@ -102,6 +102,9 @@ var actionParameters = map[Action]parameter{
 
 // maxMilliseconds is ten years. It keeps sums of times far from overflow.
 const maxMilliseconds = 10 * 365 * 24 * 60 * 60 * 1000
+
+// maxTimeShiftMS is the largest ActionClockSkew that moves a group's time at once.
+const maxTimeShiftMS = 30_000
 
 const defaultRollbackAge = time.Second
 
@@ -196,7 +199,11 @@ func (a *activeFault) addToState(state *pb.FaultState, id config.NodeID, setting
 	case ActionDuplicate:
 		state.DuplicatePercent = max(state.DuplicatePercent, f.Percent)
 	case ActionClockSkew:
-		state.ClockSkewMs += f.ValueMS
+		if a.shiftsGroupTime(id, settings) {
+			state.TimeShiftMs += f.ValueMS
+		} else {
+			state.ClockSkewMs += f.ValueMS
+		}
 	case ActionWatcherLag:
 		state.WatcherLagMs = max(state.WatcherLagMs, f.ValueMS)
 	case ActionDiskFull:
@@ -204,6 +211,18 @@ func (a *activeFault) addToState(state *pb.FaultState, id config.NodeID, setting
 	case ActionDiskSlow:
 		state.DiskDelayMs = max(state.DiskDelayMs, f.ValueMS)
 	}
+}
+
+// shiftsGroupTime reports whether a skew of at most maxTimeShiftMS covers every replica of the group of id. It then bypasses
+// the steady clocks, so that the group's time jumps or stands still, as it can after a reboot.
+func (a *activeFault) shiftsGroupTime(id config.NodeID, settings config.Settings) bool {
+	replicaCount := 0
+	for _, other := range a.nodes {
+		if other.Role == id.Role && other.Group == id.Group {
+			replicaCount++
+		}
+	}
+	return id.Role.IsReplicated() && replicaCount == settings.ReplicaCount && max(a.fault.ValueMS, -a.fault.ValueMS) <= maxTimeShiftMS
 }
 
 func convertMilliseconds(milliseconds int64) time.Duration {

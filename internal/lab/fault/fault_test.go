@@ -154,7 +154,7 @@ func TestOverlappingFaultsEndIndependently(t *testing.T) {
 	controller, fake := createController(t)
 	partition := startFault(t, controller, Fault{Action: ActionPartition, Target: "ledger/1"})
 	startFault(t, controller, Fault{Action: ActionPartitionOutbound, Target: "ledger-1-1"})
-	startFault(t, controller, Fault{Action: ActionClockSkew, Target: "ledger/1", ValueMS: -300})
+	startFault(t, controller, Fault{Action: ActionClockSkew, Target: "ledger-1-1", ValueMS: -300})
 	listBlocked := func(name string) (blocked []string) {
 		for _, peerName := range []string{"ledger-1-3", "ledger-2-1"} {
 			for _, direction := range []direction{inbound, outbound} {
@@ -178,6 +178,25 @@ func TestOverlappingFaultsEndIndependently(t *testing.T) {
 	}
 	if offset := fake.states["ledger-1-1"].GetClockOffset(); offset != -300*time.Millisecond {
 		t.Errorf("clock offset = %s, expected -300ms", offset)
+	}
+}
+
+func TestSmallSkewOfAWholeGroupShiftsItsTime(t *testing.T) {
+	for _, testCase := range []struct {
+		target        string
+		offset, shift time.Duration
+	}{
+		{"ledger/1", 0, -2 * time.Second},
+		{"all", 0, 30 * time.Second},
+		{"ledger/1", time.Minute, 0},
+		{"ledger-1-1", 2 * time.Second, 0},
+	} {
+		controller, fake := createController(t)
+		startFault(t, controller, Fault{Action: ActionClockSkew, Target: testCase.target, ValueMS: (testCase.offset + testCase.shift).Milliseconds()})
+		if state := fake.states["ledger-1-1"]; state.GetClockOffset() != testCase.offset || state.GetTimeShift() != testCase.shift {
+			t.Errorf("target=%s: offset=%s and shift=%s, expected %s and %s",
+				testCase.target, state.GetClockOffset(), state.GetTimeShift(), testCase.offset, testCase.shift)
+		}
 	}
 }
 

@@ -209,7 +209,18 @@ func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
 
 func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
 	t.Parallel()
+	createAwaitedHostFixture(t, true).expectLosslessDecision("which has every known write")
+}
+
+func TestDecisionLosesNothingThatTheLogArchiveHasAfterARebootOfTheGateways(t *testing.T) {
+	t.Parallel()
 	f := createAwaitedHostFixture(t, true)
+	removeMemoryFiles(f.access.Config)
+	f.expectLosslessDecision("may hold the only copy")
+}
+
+func (f *awaitedHostFixture) expectLosslessDecision(expectedEvidence string) {
+	t := f.t
 	f.startHost("1")
 	f.startHost("2")
 	var decisions []cluster.LossDecision
@@ -217,8 +228,8 @@ func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
 		decisions, err = f.access.AcceptLoss(f.ctx, []string{"ledger-1"}, []string{f.network + "3"})
 		return err
 	})
-	if evidence := decisions[0].Evidence; !strings.Contains(evidence, "which has every known write") {
-		t.Errorf("evidence=%q, expected no write at risk", evidence)
+	if evidence := decisions[0].Evidence; !strings.Contains(evidence, expectedEvidence) {
+		t.Errorf("evidence=%q, expected it to contain %q", evidence, expectedEvidence)
 	}
 	require.NoError(t, dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})))
 	require.NoError(t, f.access.WaitUntilReady(f.ctx, firstLedgerIDs[:2]...))

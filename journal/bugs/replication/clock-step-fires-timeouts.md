@@ -22,7 +22,7 @@ preceded its start. A starting replica now keeps its own clock if that is within
 | Follow it by a tenth at once | Chosen. It needs no state, so all groups move at one rate |
 
 **Cost.** A true correction of most clocks takes ten times its size. Meanwhile debts fall due late by that error. No group stops.
-The fault `clock_skew` no longer moves a group's time at once, so tests that need a jump use the time shift.
+Tests that need a jump use the time shift. An independent review found that chaos runs had lost their jumps and standstills, so the fault `clock_skew` uses it too, for up to 30 s on a whole group.
 
 **Tests.** `TestBriefStepOfMostClocksLeavesNoLead`, `TestRestartDoesNotDelayACorrection`, `TestTimeAdvancesAfterAStepBackOfEveryClock` and `TestRepairedClockReturnsToTheMedianAtOnce`.
 
