@@ -169,7 +169,7 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 // later commits, and a leader that is elected without its answer serves the old log.
 func (n *Node) waitForArchiveAfterReboot() {
 	n.coreMutex.Lock()
-	link, mayBeRolledBack, isRepeated := n.archive, n.core.MayBeRolledBack(), n.core.AwaitsArchive()
+	link, mayBeRolledBack, isRepeated := n.archive, n.core.MayBeRolledBack(), n.core.AwaitsArchive() || n.core.AwaitsTimeSource()
 	n.coreMutex.Unlock()
 	deadline := n.startedAt.Add(archiveStartTimeout)
 	if isRepeated {

@@ -16,6 +16,11 @@ type machineClocks struct {
 	monotonic, suspended time.Duration
 }
 
+// IsTimeSourcePending returns core.IsTimeSourcePending for this machine.
+func IsTimeSourcePending() bool {
+	return core.IsTimeSourcePending(readMachineClocks().monotonic, isClockUnsynchronized)
+}
+
 // recordedClock carries a steady clock to the next process. It has a fixed size, for encoding/binary.
 type recordedClock struct {
 	// Offset is the steady clock less machineClocks.monotonic, or 0 if it is unknown.

@@ -33,6 +33,9 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 	case status.AwaitsArchive:
 		return errors.New(`fenced after the reboot of a majority until its log archive answers, which would reveal old disks; ` +
 			`start the archive, or run "cervane node replace" for it if its disk is lost`)
+	case status.AwaitsTimeSource:
+		return errors.New("fenced until NTP has synchronized the clocks, which are an hour or more after its log; " +
+			"that wait ends two minutes after the last machine's boot")
 	case status.DataLoss != "":
 		return fmt.Errorf(`fenced because the group has lost data (%s); bring its disks back, `+
 			`or run "cervane cluster accept-loss %s"`, status.DataLoss, id.GetGroupName())

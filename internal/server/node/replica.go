@@ -211,7 +211,7 @@ func (e *Environment) newWitnessServer() *witness.Server {
 	}
 	return witness.NewServer(witness.Config{
 		ClusterID: e.Cluster.ID, DataDirectory: e.file.DataDirectory, MemoryPath: memoryPath, KeepsMemoryFile: e.ID.Role == config.RoleGateway,
-		GetClockOffset: e.getReplicaFaults().GetClockOffset, Logger: e.Logger,
+		GetClockOffset: e.getReplicaFaults().GetClockOffset, IsTimeSourcePending: replica.IsTimeSourcePending, Logger: e.Logger,
 	})
 }
 

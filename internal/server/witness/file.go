@@ -44,6 +44,8 @@ type commitFile struct {
 	// loaded is the content at the node's start, and what the node's log has added. Later replies may be from a group that
 	// has lost those commits.
 	loaded map[string]*pb.SavedCommit
+	// replaced holds the earlier values of loaded, because the log's later commits may be from such a group too.
+	replaced map[string]timeHistory
 	// The values of the maps in latest are never modified, only replaced.
 	latest  *pb.StoredWitnessCommits
 	isDirty bool
@@ -56,6 +58,7 @@ type commitFile struct {
 func loadCommitFile(dataDirectory, memoryPath, clusterID string, logger *slog.Logger) *commitFile {
 	f := &commitFile{
 		directory: dataDirectory, logger: logger, memory: replica.MemoryFile{Path: memoryPath, Directory: dataDirectory},
+		replaced: map[string]timeHistory{},
 		latest: &pb.StoredWitnessCommits{
 			ClusterId: clusterID, Commits: map[string]*pb.SavedCommit{}, Terms: map[string]*pb.WitnessedTerms{},
 		},
@@ -81,6 +84,14 @@ func (f *commitFile) getLoadedCommit(group string) *pb.SavedCommit {
 	return f.loaded[group]
 }
 
+// findReplacedCommit returns the last commit of group before beforeMS that loadCommits has replaced, or nil.
+func (f *commitFile) findReplacedCommit(group string, beforeMS int64) *pb.SavedCommit {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	history := f.replaced[group]
+	return history.findEarlierTime(beforeMS, 0).commit
+}
+
 func (f *commitFile) listCommits() []*pb.GroupCommit {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -98,7 +109,9 @@ func (f *commitFile) loadCommits(commits []*pb.GroupCommit) {
 	isChanged := false
 	for _, logged := range commits {
 		if known := f.latest.Commits[logged.Group]; core.SelectLaterCommit(known, logged.Commit) != known {
-			group := strings.Clone(logged.Group)
+			group, history := strings.Clone(logged.Group), f.replaced[logged.Group]
+			history.addTime(witnessedTime{timeMS: f.loaded[group].GetTimeMs(), commit: f.loaded[group]})
+			f.replaced[group] = history
 			f.latest.Commits[group], f.loaded[group], isChanged = logged.Commit, logged.Commit, true
 		}
 	}

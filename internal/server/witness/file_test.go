@@ -111,3 +111,15 @@ func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
 		t.Errorf("merged terms = %v, expected %v", actual, expected)
 	}
 }
+
+func TestLoggedCommitsHideNoEarlierOne(t *testing.T) {
+	const group, restartTimeMS = "ledger-1", 11_000
+	file := loadCommitFile(t.TempDir(), "", "first", slog.New(slog.DiscardHandler))
+	lost := &pb.SavedCommit{Term: 5, TimeMs: 10_000, Index: 90}
+	for _, commit := range []*pb.SavedCommit{lost, {Term: 6, TimeMs: restartTimeMS, Index: 50}, {Term: 6, TimeMs: 12_000, Index: 60}} {
+		file.loadCommits([]*pb.GroupCommit{{Group: group, Commit: commit}})
+	}
+	if actual := file.findReplacedCommit(group, restartTimeMS); !proto.Equal(actual, lost) {
+		t.Errorf("replaced_commit={%v}, expected {%v}", actual, lost)
+	}
+}

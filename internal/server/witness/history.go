@@ -1,6 +1,10 @@
 package witness
 
-import "slices"
+import (
+	"slices"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 const (
 	// minWitnessedGapMS is less than the time for which a group is silent when its majority restarts.
@@ -12,6 +16,8 @@ const (
 // witnessedTime is a time that a group has committed. learnedAtMS is 0 unless it is a watermark.
 type witnessedTime struct {
 	timeMS, learnedAtMS int64
+	// commit is nil unless the time is that of a saved commit.
+	commit *pb.SavedCommit
 }
 
 // timeHistory holds, in ascending order, the last time before each recent gap in what a node has heard of a group.
@@ -31,10 +37,14 @@ func (h *timeHistory) addTime(next witnessedTime) {
 
 // findEarlierTimeMS returns the latest time before beforeMS that was learned no later than learnedByMS, or 0.
 func (h *timeHistory) findEarlierTimeMS(beforeMS, learnedByMS int64) int64 {
+	return h.findEarlierTime(beforeMS, learnedByMS).timeMS
+}
+
+func (h *timeHistory) findEarlierTime(beforeMS, learnedByMS int64) witnessedTime {
 	for _, witnessed := range slices.Backward(*h) {
 		if witnessed.timeMS < beforeMS && witnessed.learnedAtMS <= learnedByMS {
-			return witnessed.timeMS
+			return witnessed
 		}
 	}
-	return 0
+	return witnessedTime{}
 }

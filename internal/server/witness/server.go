@@ -31,7 +31,9 @@ type Config struct {
 	KeepsMemoryFile bool
 	// GetClockOffset, which may be nil, is added to the wall clock.
 	GetClockOffset func() time.Duration
-	Logger         *slog.Logger
+	// IsTimeSourcePending, which may be nil, is replica.IsTimeSourcePending.
+	IsTimeSourcePending func() bool
+	Logger              *slog.Logger
 }
 
 // Server tells a restarted group what this node knows of its commits, and of the time.
@@ -51,6 +53,8 @@ type Server struct {
 
 	mutex sync.Mutex
 	clock core.SteadyClock
+	// wasTimeSourcePending is the result of Config.IsTimeSourcePending before the last reading of the wall clock.
+	wasTimeSourcePending bool
 	// commits holds, by group, what has come with its replies, records and commands to this process.
 	commits map[string]witnessedCommits
 }
@@ -65,7 +69,7 @@ func NewServer(serverConfig Config) *Server {
 	server := &Server{config: serverConfig, startTime: time.Now(), commits: map[string]witnessedCommits{}}
 	server.file = loadCommitFile(serverConfig.DataDirectory, serverConfig.MemoryPath, serverConfig.ClusterID, serverConfig.Logger)
 	server.file.keepsMemoryFile = serverConfig.KeepsMemoryFile
-	server.clock = core.NewSteadyClock(server.readClocks())
+	server.restartClock()
 	return server
 }
 
@@ -99,7 +103,17 @@ func (s *Server) readClocks() core.Instant {
 func (s *Server) UpdateClock() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.wasTimeSourcePending {
+		s.restartClock()
+	}
 	return s.clock.Update(s.readClocks())
+}
+
+// restartClock adopts the wall clock. It is repeated until the first correction after a boot, because the steady clock
+// would otherwise keep the error of the hardware clock.
+func (s *Server) restartClock() {
+	s.wasTimeSourcePending = s.config.IsTimeSourcePending != nil && s.config.IsTimeSourcePending()
+	s.clock = core.NewSteadyClock(s.readClocks())
 }
 
 // ObserveCommit records that group has committed an entry, before the node acts on it.
@@ -120,7 +134,7 @@ func (s *Server) ObserveEntry(timeMS int64) {
 		return
 	}
 	for ledger := uint32(1); ledger <= config.MaxLedgerCount; ledger++ {
-		s.watermarkHistories[ledger].addTime(witnessedTime{s.Watermarks.GetWatermarkMS(ledger), timeMS})
+		s.watermarkHistories[ledger].addTime(witnessedTime{timeMS: s.Watermarks.GetWatermarkMS(ledger), learnedAtMS: timeMS})
 	}
 }
 
@@ -156,6 +170,7 @@ func (s *Server) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (
 	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
 	s.mutex.Unlock()
 	report.SavedCommit, report.Terms = s.file.getLoadedCommit(caller.GetGroupName()), s.file.listTerms(caller.GetGroupName())
+	report.ReplacedCommit = s.file.findReplacedCommit(caller.GetGroupName(), query.GetRestartTimeMs())
 	report.SteadyTimeNs, report.IsReplaying = int64(s.UpdateClock()), isReplaying
 	report.RecordingSinceMs, report.InMemorySinceMs = s.file.recordingSinceMS, s.file.inMemorySinceMS
 	if member != nil {

@@ -24,6 +24,7 @@
 - [A group that restarted from genesis ignored late witnesses](late-witness-empty-group.md)
 - [A late witness was ignored after a start with slow clocks](late-witness-slow-clock.md)
 - [A leader whose reads hung kept the leadership](leader-read-hang.md)
+- [A logged commit replaced a follower's evidence of a rollback](logged-commit-hides-a-lost-one.md)
 - [An accepted loss was guessed from the increase of the term](loss-guessed-from-terms.md)
 - [A majority that had lost a commit quarantined its holder](lost-commit-holder-quarantined.md)
 - [A mark outlived the move of its data directory](mark-of-moved-directory.md) (known issue)
@@ -32,7 +33,7 @@
 - [A leader's pause at two moments outlasted itself](paused-leader.md)
 - [A replaced member confirmed a voting record](predecessor-confirms-record.md)
 - [Quarantine destroyed the last good copy](quarantine.md)
-- [A rebooted group served old disks while its archive was silent](reboot-without-archive.md)
+- [A rebooted group served old disks while its archive was silent](reboot-without-archive.md) (known issue)
 - [A rolled-back gateway vouched for a stale copy](rebooted-gateway-vouches.md) (known issue)
 - [A voting record on a disk was rolled back with it](record-on-disk.md)
 - [A reordered answer spread one wrong clock to a second member](reordered-clock-answer.md)
@@ -44,7 +45,7 @@
 - [A returned disk and one restart stop a serving group](returned-disk-stops-group.md)
 - [A rollback went unnoticed although some node knew of it](rollback-witnesses.md) (known issue)
 - [A late witness that had not restarted was ignored on a slow clock](running-witness-slow-clock.md)
-- [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md)
+- [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md) (known issue)
 - [A very slow follower stays behind](slow-follower.md) (known issue)
 - [A snapshot never crossed a slow link](slow-transfer.md)
 - [A witness that was still starting missed a rollback](slow-witness.md)
@@ -56,7 +57,8 @@
 - [A group stopped although a majority was running](two-members-stop.md)
 - [A member that could send but not receive stayed in its group](unreachable-member.md)
 - [The upgrade from 0.2.0 made a shard's digests diverge](upgrade-digest.md)
+- [The wait for NTP ended with a wrong time](wait-for-ntp-ends-early.md)
 - [The wait for readiness missed a node that stopped meanwhile](wait-skips-ready-nodes.md)
-- [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md)
+- [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md) (known issue)
 - [A whole copy needs `accept-loss` after the loss of a gateway](whole-copy-needs-decision.md) (known issue)
 - [A wiped group started from genesis](wiped-group-starts-again.md)

@@ -10,7 +10,7 @@ In a group of five, two old disks and one silent replica had the same effect, an
 **Fix.** A rebooted replica does not complete its survey without the archive's answer, if it forms a majority with the replicas that are silent or have not verified their logs. A restart of its process ended the old wait, because
 it then had a voting record; the record must now name a log. The survey still reports a loss or an awaited replica meanwhile, and an accepted loss ends the wait.
 
-**Cost.** The reboot of a majority while the archive is down stops the group until the archive is started or replaced. That takes two faults, such as a power cut that the archive's machine does not survive. No controller replaces it then.
+**Cost.** The reboot of a majority while the archive is down stops the group until the archive is started or replaced. That takes two faults, such as a power cut that the archive's machine does not survive. No controller replaces it then; `TestKnownIssueRebootedGroupResumesWithoutItsArchive` shows that.
 Restarts of processes, the reboot of a minority, sealed records and a running group do not wait.
 
 **Tests.** `TestRebootedMajorityAwaitsItsArchive`, `TestOneRebootAwaitsNoArchive`, `TestGroupOfFiveWithTwoOldDisksAwaitsItsArchive`, and on real processes `TestRebootedGroupWaitsForALateArchive` and

@@ -321,6 +321,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		AwaitedWrites:       c.getAwaitedWrites(),
 		AwaitsPredecessor:   c.awaitsPredecessor(),
 		AwaitsArchive:       c.AwaitsArchive(),
+		AwaitsTimeSource:    c.AwaitsTimeSource(),
 		DependsOnProvenCopy: c.IsFenced() && c.dependsOnProvenCopy(),
 		LastTerm:            c.last.term,
 		LastIndex:           c.last.index,

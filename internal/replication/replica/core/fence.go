@@ -191,6 +191,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			CommittedIndex:      c.getCommitBound().Index,
 			SavedCommit:         c.getReportedSavedCommit(),
 			HasInitializedClock: c.isClockInitialized,
+			IsTimeSourcePending: IsTimeSourcePending(c.now.Monotonic-c.config.BootedAt, c.config.IsClockUnsynchronized),
 
 			RecordId:        c.voting.id,
 			SealedRecordId:  c.getSealedRecordID(asker),

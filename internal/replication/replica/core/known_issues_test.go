@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
@@ -100,4 +101,29 @@ func TestKnownIssueGroupThatContinuesEmptyKeepsThePreviousVersion(t *testing.T) 
 		err = fmt.Errorf("version=%d, expected the previous one", version)
 	}
 	knownissue.ExpectFailure(t, "expected the previous one", err)
+}
+
+func TestKnownIssueRebootedGroupResumesWithoutItsArchive(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.config.HasWitnesses = true
+	g.rebootMembers(1, 2, 3)
+	g.runFor(longAbsence)
+	g.answerWitnessQueries(&pb.WitnessReport{IsArchiveSilent: true})
+	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members...))
+}
+
+func TestKnownIssueAcceptanceSupersedesTheWatermarkOfASilentWitness(t *testing.T) {
+	g := startRecordingGroup(t)
+	watermark := g.acceptLossWithSlowClocks()
+	watermark.CommittedTimeMs += 1000
+	g.rebootWithWitnessReport(g.listDisks(), watermark)
+	var err error
+	if dataLoss := g.members[0].core.getDataLoss(); dataLoss != "" {
+		err = fmt.Errorf("data_loss=%q, expected none", dataLoss)
+	}
+	knownissue.ExpectFailure(t, "no log reaches", err)
+}
+
+func TestKnownIssueAcceptanceSupersedesAnUnrecordedOneWithMostClocksAhead(t *testing.T) {
+	knownissue.ExpectFailure(t, "has stopped the group", checkSecondAcceptance(t, false))
 }

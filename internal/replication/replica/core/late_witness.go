@@ -131,7 +131,13 @@ func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessRe
 	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
 		c.reportLostCommit(gap, &pb.SavedCommit{TimeMs: timeMS})
 	}
-	switch saved := report.GetSavedCommit(); {
+	c.checkSavedCommit(gap, report.GetReplacedCommit())
+	c.checkSavedCommit(gap, report.GetSavedCommit())
+}
+
+// checkSavedCommit reports saved, which may be nil, if the group has lost it at gap.
+func (c *Core) checkSavedCommit(gap *pb.RestartGap, saved *pb.SavedCommit) {
+	switch {
 	case saved.GetTerm() < gap.GetStartTerm() || saved.GetTimeMs() <= gap.GetStartMs():
 	case saved.GetTimeMs() < gap.GetEndMs() || saved.GetTerm() < gap.GetEndTerm():
 		c.reportLostCommit(gap, saved)

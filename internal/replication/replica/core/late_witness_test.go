@@ -125,3 +125,13 @@ func TestOpenGapOfAGenesisIsCompletedAfterACrash(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedCommitOfALateWitnessShowsALoss(t *testing.T) {
+	g, lost := rollBackLastCommit(startRecordingGroup(t))
+	g.commitCommand()
+	m := g.members[0]
+	m.core.ReceiveLateWitnessReport(m.core.GetRestartGap(g.getInstant()), &pb.WitnessReport{SavedCommit: g.getAppliedCommit(), ReplacedCommit: lost})
+	if g.runFor(testStep); !errors.Is(m.err, ErrLostCommit) {
+		t.Errorf("member 1 has error=%v, expected %v", m.err, ErrLostCommit)
+	}
+}

@@ -98,6 +98,8 @@ type lossEvidence struct {
 	acceptedTerm uint64
 
 	isWitnessReportPending, hasWitnessReport bool
+	// isClockReportPending is true if the pending report was requested during delayForTimeSource.
+	isClockReportPending bool
 	// isArchiveSilent is that of the last report.
 	isArchiveSilent bool
 	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
@@ -179,7 +181,7 @@ func (c *Core) requestNextWitnessReport() {
 // ReceiveWitnessReport answers Output.NeedsWitnessReport. report.SteadyTimeNs is a reading at now, or 0.
 func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.now = now
-	c.loss.isWitnessReportPending, c.loss.hasWitnessReport = false, true
+	c.loss.isWitnessReportPending, c.loss.isClockReportPending, c.loss.hasWitnessReport = false, false, true
 	c.loss.isArchiveSilent = report.GetIsArchiveSilent()
 	c.loss.addCommitBound(GetCommitBound(report))
 	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())

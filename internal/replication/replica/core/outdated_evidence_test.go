@@ -33,6 +33,13 @@ func checkFencedOrCurrent(m *testMember, expectedCount int) error {
 }
 
 func TestAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
+	if err := checkSecondAcceptance(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkSecondAcceptance accepts two losses. isTermRecorded is false if the operator's directory lacks the first one's term.
+func checkSecondAcceptance(t *testing.T, isTermRecorded bool) error {
 	g := startRecordingGroup(t)
 	g.config.HasServedBefore, g.wallErrors = true, [3]time.Duration{time.Hour, time.Hour}
 	g.rebootOnDisks(createEmptyDisks())
@@ -41,10 +48,13 @@ func TestAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
 	g.wallErrors = [3]time.Duration{}
 	g.rebootOnDisks(createEmptyDisks())
 	for _, m := range g.members {
-		m.core.ObserveAcceptedTerm(saved.Term)
+		if isTermRecorded {
+			m.core.ObserveAcceptedTerm(saved.Term)
+		}
 	}
 	g.acceptLossOn(g.members...)
 	if g.rebootWithSavedCommit(g.listDisks(), saved, false) {
-		t.Errorf("saved_commit={%v} has stopped the group, expected the second acceptance to supersede it", saved)
+		return fmt.Errorf("saved_commit={%v} has stopped the group, expected the second acceptance to supersede it", saved)
 	}
+	return nil
 }

@@ -29,14 +29,25 @@ func (c *Core) delayStart() bool {
 		// A running group continues without its archive, but one that may have old disks has no other evidence of them.
 		c.fence.startDelay = delayForArchive
 		c.requestNextWitnessReport()
+	case c.loss.isClockReportPending:
+		// The survey would ignore the evidence of a report that arrives after its end.
+		c.fence.startDelay = delayForTimeSource
 	case c.hasUnconfirmedTimeGap():
 		c.fence.startDelay = delayForTimeSource
+		// The witnesses' clocks are being corrected too.
+		if c.config.HasWitnesses {
+			c.loss.isClockReportPending = true
+			c.requestNextWitnessReport()
+		}
 	}
 	return c.fence.startDelay != noStartDelay
 }
 
 // AwaitsArchive returns pb.MemberStatus.AwaitsArchive. The replica then requests one witness report after another.
 func (c *Core) AwaitsArchive() bool { return c.fence.startDelay == delayForArchive }
+
+// AwaitsTimeSource returns pb.MemberStatus.AwaitsTimeSource. The replica then requests one witness report after another.
+func (c *Core) AwaitsTimeSource() bool { return c.fence.startDelay == delayForTimeSource }
 
 // lacksRecordedLog reports whether no run since the machine's boot has completed a survey or acknowledged an entry.
 func (c *Core) lacksRecordedLog() bool {
@@ -64,10 +75,21 @@ func (c *Core) isInUnverifiedMajority() bool {
 // may be about to correct. A hardware clock that is hours ahead is the usual cause.
 func (c *Core) hasUnconfirmedTimeGap() bool {
 	isUnsynchronized, loggedTimeMS := c.config.IsClockUnsynchronized, c.getSurveyedTimeMS()
-	if isUnsynchronized == nil || c.now.Monotonic-c.config.BootedAt >= timeSourceTimeout || loggedTimeMS == 0 || c.hasSteadyPeer() {
+	if isUnsynchronized == nil || loggedTimeMS == 0 || c.hasSteadyPeer() {
+		return false
+	}
+	// A peer's machine may have booted much later.
+	pending := c.selectPeers(func(other *peer) bool { return other.answer.GetIsTimeSourcePending() })
+	if c.now.Monotonic-c.config.BootedAt >= timeSourceTimeout && pending == 0 {
 		return false
 	}
 	startTime := c.chooseStartTime()
 	return machine.GetTimeGapMS(loggedTimeMS, c.convertToGroupTimeMS(startTime)) > 0 &&
-		(startTime-c.now.Wall > maxClockStep || isUnsynchronized())
+		((startTime-c.now.Wall).Abs() > maxClockStep || isUnsynchronized())
+}
+
+// IsTimeSourcePending reports whether a machine with uptime has yet to get its first correction of the wall clock.
+// isUnsynchronized is Config.IsClockUnsynchronized.
+func IsTimeSourcePending(uptime time.Duration, isUnsynchronized func() bool) bool {
+	return isUnsynchronized != nil && uptime < timeSourceTimeout && isUnsynchronized()
 }

@@ -108,6 +108,48 @@ func TestBootWithClocksAheadAwaitsTheirCorrection(t *testing.T) {
 	g.expectTimeError(time.Second)
 }
 
+func TestEarlierBootAwaitsTheCorrectionOfItsPeers(t *testing.T) {
+	g, isUnsynchronized := startRecordingGroup(t), true
+	g.wallErrors = [3]time.Duration{0, 2 * time.Hour, 2 * time.Hour}
+	g.bootWithUnsynchronizedClocks(&isUnsynchronized)
+	first := g.members[0].core
+	first.config.BootedAt, first.config.IsClockUnsynchronized = g.now-timeSourceTimeout, func() bool { return false }
+	g.runFor(5 * time.Second)
+	if !first.GetStatus(g.getInstant()).AwaitsTimeSource {
+		t.Fatal("member 1 has awaits_time_source=false, expected true")
+	}
+	g.wallErrors, isUnsynchronized = [3]time.Duration{}, false
+	g.runFor(3 * time.Second)
+	g.expectTimeError(time.Second)
+}
+
+func TestBootWithSlowClocksAwaitsTheCorrectionOfTheWitnesses(t *testing.T) {
+	const clockError = -5 * time.Hour
+	g, isUnsynchronized := startRecordingGroup(t), true
+	g.now += 48 * time.Hour
+	g.config.HasWitnesses, g.wallErrors = true, [3]time.Duration{clockError, clockError, clockError}
+	g.bootWithUnsynchronizedClocks(&isUnsynchronized)
+	g.wallErrors, isUnsynchronized = [3]time.Duration{}, false
+	g.answerWitnessQueries(&pb.WitnessReport{SteadyTimeNs: int64(testEpoch + g.now + clockError)})
+	g.expectFenced(g.members...)
+	g.runWithWitnesses(0)
+	g.runFor(3 * time.Second)
+	g.expectTimeError(time.Second)
+}
+
+func TestWaitForATimeSourceEndsWithAWitnessReport(t *testing.T) {
+	g, isUnsynchronized := startRecordingGroup(t), true
+	g.now += 2 * time.Hour
+	g.config.HasWitnesses = true
+	g.bootWithUnsynchronizedClocks(&isUnsynchronized)
+	g.answerWitnessQueries(&pb.WitnessReport{})
+	isUnsynchronized = false
+	g.runFor(3 * time.Second)
+	g.expectFenced(g.members...)
+	g.answerWitnessQueries(&pb.WitnessReport{})
+	g.expectServing(1, g.members...)
+}
+
 func TestWaitForATimeSourceIsBounded(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		memberCount      int
