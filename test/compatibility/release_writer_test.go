@@ -129,7 +129,7 @@ func killUnderLoad(t *testing.T, local *cluster.Local, operator *client.Client, 
 }
 
 func waitForEscrow(t *testing.T, operator *client.Client, ledger uint32) {
-	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, FromTip: true}
+	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, FromTip: true, StartAgeMs: client.StartAtFirstAnswer}
 	err := operator.FollowLedger(t.Context(), request, func(batch *pb.LedgerEventBatch) error {
 		if len(batch.Events) > 0 && batch.EscrowTotal > 0 {
 			return errStreamComplete
