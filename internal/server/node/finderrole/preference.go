@@ -48,12 +48,14 @@ func (d *durationSamples) takeSamples() (mean, minimum time.Duration) {
 // polls of the lease (links). A cycle waits for the finder's CPU twice, at its debts and at its plan. The variation
 // counts half, because a slow shard adds to it on every finder.
 // Starvation ends the round early.
-func (r *Role) sleepForRound(ctx context.Context, startedAt time.Time, starvation *succession.StarvationDetector) (delay time.Duration, isStarved bool) {
+func (r *Role) sleepForRound(
+	ctx context.Context, startedAt time.Time, starvation *succession.StarvationDetector,
+) (delay time.Duration, isStarved, isRunning bool) {
 	var lateness durationSamples
 	for endsAt := time.Now().Add(preferenceRoundLength); time.Now().Before(endsAt) && !isStarved; {
 		sleptAt := time.Since(startedAt)
 		if !wait.SleepUnlessDone(ctx, finder.LeaseInterval) {
-			return 0, false
+			return 0, false, false
 		}
 		now := time.Since(startedAt)
 		lateness.addSample(now - sleptAt - finder.LeaseInterval)
@@ -61,7 +63,7 @@ func (r *Role) sleepForRound(ctx context.Context, startedAt time.Time, starvatio
 	}
 	meanLateness, _ := lateness.takeSamples()
 	meanPoll, minPoll := r.leasePolls.takeSamples()
-	return 2*meanLateness + (meanPoll-minPoll)/2, isStarved
+	return 2*meanLateness + (meanPoll-minPoll)/2, isStarved, true
 }
 
 // GetCandidacy implements pb.FinderServiceServer.
@@ -86,9 +88,9 @@ func (r *Role) followPreference(ctx context.Context) error {
 		reason     succession.Reason
 	)
 	for startedAt := time.Now(); ; {
-		delay, isStarved := r.sleepForRound(ctx, startedAt, &starvation)
-		if ctx.Err() != nil {
-			break
+		delay, isStarved, isRunning := r.sleepForRound(ctx, startedAt, &starvation)
+		if !isRunning {
+			return nil
 		}
 		now, isActive, preference := time.Since(startedAt), r.holdsLease.Load(), r.config.GetPreference()
 		if isActive && !wasActive {
@@ -133,7 +135,6 @@ func (r *Role) followPreference(ctx context.Context) error {
 			candidates = nil
 		}
 	}
-	return nil
 }
 
 // pollCandidates returns an element for each finder. This one, and one that hears fewer ledgers, has no candidacy.
