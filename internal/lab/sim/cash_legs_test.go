@@ -34,6 +34,9 @@ func runMovesAndTradesUnderFaults(w *world) {
 		w.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
 			runAgents(ledger, event)
 			actions.countLeg(event)
+			if id := event.Leg.GetPurpose().GetTradeId(); id != "" && event.Status.State == pb.LegClaimed && ledger == slices.Min(event.Terms.Ledgers) {
+				actions.sweepUntilConfirmed(&pb.TradeKey{Ledger: ledger, Party: event.Leg.Payer, Counterparty: event.Leg.Payee, Id: id})
+			}
 		}
 		for ledger := range uint32(len(w.ledgers)) {
 			for _, participant := range actions.participants {
@@ -149,6 +152,19 @@ func (a *cashLegActions) settleSlices(key *pb.TradeKey) {
 			a.submitLater(swap.BuildTradeSwap("", trade, trade.SliceCount-a.world.random.Uint32N(remainingCount)))
 		}
 	}
+}
+
+// sweepUntilConfirmed acts as a gateway's sweep, which goes on after the load has ended.
+func (a *cashLegActions) sweepUntilConfirmed(key *pb.TradeKey) {
+	a.runAfter(5*time.Second, func() {
+		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: &pb.TradesQuery{Key: key}}}
+		for _, trade := range a.world.ledgers[key.Ledger-1].reference.queryLedger(query).Trades {
+			if trade.UnconfirmedSwap != nil {
+				a.confirmSwap(trade)
+				a.sweepUntilConfirmed(key)
+			}
+		}
+	})
 }
 
 // confirmSwap acts as a gateway for the unconfirmed swap of trade, if it has one.
