@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,18 +27,29 @@ func (r procedureRequest) Spec() connect.Spec {
 	return connect.Spec{Procedure: r.procedure, IdempotencyLevel: connect.IdempotencyIdempotent}
 }
 
+// gatewayAttempt is an attempt that has reached the gateway.
+type gatewayAttempt struct {
+	startTime            time.Time
+	isBacklog, isRefused bool
+}
+
 // newOverloadedCaller returns a function that calls, through a client's retries, a gateway that refuses every post for
-// overloadDuration. It also returns the number of attempts that have reached the gateway.
-func newOverloadedCaller(t *testing.T, overloadDuration time.Duration) (call func(procedure string) error, _ *atomic.Int64) {
+// overloadDuration. The returned attempts may be read once every call has returned.
+func newOverloadedCaller(t *testing.T, overloadDuration time.Duration) (call func(procedure string) error, _ *[]gatewayAttempt) {
 	api, err := New(Config{Addresses: []string{"127.0.0.1:1"}})
 	require.NoError(t, err)
-	var attemptCount atomic.Int64
+	var mutex sync.Mutex
+	var attempts []gatewayAttempt
 	overloadEnd := time.Now().Add(overloadDuration)
 	send := newRetryInterceptor(api.httpClient, DefaultRetryTimeout)(
 		func(_ context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			attemptCount.Add(1)
+			attempt := gatewayAttempt{startTime: time.Now(), isBacklog: request.Header().Get(contract.BacklogHeader) != ""}
 			time.Sleep(100 * time.Millisecond)
-			if time.Now().After(overloadEnd) || isUrgent(request.Spec().Procedure) {
+			attempt.isRefused = !time.Now().After(overloadEnd) && !isUrgent(request.Spec().Procedure)
+			mutex.Lock()
+			defer mutex.Unlock()
+			attempts = append(attempts, attempt)
+			if !attempt.isRefused {
 				return connect.NewResponse(&pb.WriteResult{}), nil
 			}
 			refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the gateway is overloaded")
@@ -47,14 +59,14 @@ func newOverloadedCaller(t *testing.T, overloadDuration time.Duration) (call fun
 	return func(procedure string) error {
 		_, err := send(t.Context(), procedureRequest{connect.NewRequest(&pb.PostObligationRequest{}), procedure})
 		return err
-	}, &attemptCount
+	}, &attempts
 }
 
 func TestBacklogOfARefusedClientCostsTheGatewayFewAttempts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const postCount = 100
-		call, attemptCount := newOverloadedCaller(t, 4*time.Second)
+		call, attempts := newOverloadedCaller(t, 4*time.Second)
 		var posts sync.WaitGroup
 		for range postCount {
 			posts.Go(func() {
@@ -65,10 +77,47 @@ func TestBacklogOfARefusedClientCostsTheGatewayFewAttempts(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		posts.Wait()
-		if count := attemptCount.Load(); count > postCount+10 {
-			t.Errorf("%d posts took %d attempts, expected at most 10 more", postCount, count)
+		// The pauses are random, so the test checks the start of every attempt. That permits the 6 posts that precede the
+		// first refusal, and then one refused attempt per limit and pause.
+		const answerDelay, minPause = 100 * time.Millisecond, time.Second
+		firstStartTime, refusalCount := (*attempts)[0].startTime, 0
+		for index, attempt := range *attempts {
+			if attempt.isRefused {
+				refusalCount++
+			}
+			if attempt.startTime.Sub(firstStartTime) <= answerDelay {
+				continue
+			}
+			for _, earlier := range (*attempts)[:index] {
+				// The first refusal starts the first pause; the other attempts in flight at that time do not extend it.
+				if offset := earlier.startTime.Sub(firstStartTime); !earlier.isRefused || offset > 0 && offset <= answerDelay {
+					continue
+				}
+				// A refusal pauses its own limit. That of a current call also pauses the backlog, once it has arrived.
+				gap := attempt.startTime.Sub(earlier.startTime)
+				isPaused := earlier.isBacklog == attempt.isBacklog || !earlier.isBacklog && gap > answerDelay
+				if isPaused && gap < answerDelay+minPause {
+					t.Fatalf("attempt %d (isBacklog=%t) started %s after a refused one (isBacklog=%t), expected at least %s",
+						index, attempt.isBacklog, gap, earlier.isBacklog, answerDelay+minPause)
+				}
+			}
+		}
+		if len(*attempts) != postCount+refusalCount {
+			t.Errorf("%d posts took %d attempts, expected only one more for each of %d refusals", postCount, len(*attempts), refusalCount)
 		}
 	})
+}
+
+func TestRetryDelaysSpreadFromOneToTwoTimesRetryAfter(t *testing.T) {
+	t.Parallel()
+	delays := make([]time.Duration, 1000)
+	for index := range delays {
+		delays[index] = getRetryDelay(&pb.Error{RetryAfterMs: 1000})
+	}
+	minDelay, maxDelay := slices.Min(delays), slices.Max(delays)
+	if minDelay < time.Second || maxDelay > 2*time.Second || maxDelay-minDelay < 900*time.Millisecond {
+		t.Errorf("the delays range from %s to %s, expected 1s to 2s", minDelay, maxDelay)
+	}
 }
 
 func TestThrottledClientLocksAtOnceAndGivesUpAtItsRetryTimeout(t *testing.T) {
