@@ -154,6 +154,7 @@ func TestOverlappingFaultsEndIndependently(t *testing.T) {
 	controller, fake := createController(t)
 	partition := startFault(t, controller, Fault{Action: ActionPartition, Target: "ledger/1"})
 	startFault(t, controller, Fault{Action: ActionPartitionOutbound, Target: "ledger-1-1"})
+	startFault(t, controller, Fault{Action: ActionClockSkew, Target: "ledger/1", ValueMS: -300})
 	startFault(t, controller, Fault{Action: ActionClockSkew, Target: "ledger-1-1", ValueMS: -300})
 	listBlocked := func(name string) (blocked []string) {
 		for _, peerName := range []string{"ledger-1-3", "ledger-2-1"} {
@@ -178,6 +179,9 @@ func TestOverlappingFaultsEndIndependently(t *testing.T) {
 	}
 	if offset := fake.states["ledger-1-1"].GetClockOffset(); offset != -300*time.Millisecond {
 		t.Errorf("clock offset = %s, expected -300ms", offset)
+	}
+	if shift := fake.states["ledger-1-1"].GetTimeShift(); shift != -300*time.Millisecond {
+		t.Errorf("time shift = %s, expected -300ms", shift)
 	}
 }
 

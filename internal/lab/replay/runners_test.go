@@ -113,10 +113,15 @@ func (o trafficObserver) ObservePhase(phase replay.Phase) {
 }
 
 func TestRunFailsWhenARunnerIsLost(t *testing.T) {
+	t.Run("live audit", func(t *testing.T) { checkLossOfARunner(t, false) })
+	t.Run("deferred audit", func(t *testing.T) { checkLossOfARunner(t, true) })
+}
+
+func checkLossOfARunner(t *testing.T, defersAudit bool) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	observer := trafficObserver{Observer: replay.NewProgressPrinter(t.Output()), onTraffic: cancel}
-	reports, errs := runTogether(t, clustertest.Start(t), [...]uint64{1, 1, 1}, false, ctx, observer)
+	reports, errs := runTogether(t, clustertest.Start(t), [...]uint64{1, 1, 1}, defersAudit, ctx, observer)
 	for index, err := range errs[:runnerCount-1] {
 		if reports[index] != nil || err == nil || !strings.Contains(err.Error(), "the runner at") {
 			t.Errorf("runner %d: report=%v and error %v, expected only an error that names a runner",

@@ -62,6 +62,16 @@ func TestBriefStepOfMostClocksLeavesNoLead(t *testing.T) {
 	}
 }
 
+func TestStepOfEveryClockIsFollowedAtABoundedRate(t *testing.T) {
+	const duration = 20 * time.Second
+	for _, step := range []time.Duration{wrongClockError, time.Minute, -time.Minute, 5 * time.Second, -5 * time.Second} {
+		g := startRecordingGroup(t)
+		g.wallErrors = [3]time.Duration{step, step, step}
+		g.runFor(duration)
+		g.expectTimeError(duration/clockSlewDivisor + idleInterval + 10*testStep)
+	}
+}
+
 // Groups that followed a correction at different rates would drift apart, and refuse their common cycles.
 func TestRestartDoesNotDelayACorrection(t *testing.T) {
 	const step, duration = 8 * time.Hour, 2 * time.Hour
