@@ -81,6 +81,8 @@ func (r *Runner) CheckStatus(ctx context.Context, checksObjects bool) *pb.Backup
 	switch {
 	case err != nil:
 		return &pb.BackupStatus{Location: r.GetStatus().Location, Problem: err.Error()}
+	case current == nil && r.GetStatus().Location != "":
+		return &pb.BackupStatus{Location: r.GetStatus().Location, Problem: "it has been disabled, and its last copy may still be running"}
 	case current == nil:
 		return new(pb.BackupStatus)
 	case published == nil || published.target != current:

@@ -159,3 +159,21 @@ func TestLocationThatWasFoundEmptyTakesNoDayUntilItIsClaimed(t *testing.T) {
 	f.claimLocation()
 	require.NoError(t, putDayRecord(t.Context(), runner))
 }
+
+func TestStatusShowsADisabledBackupUntilTheRunnerHasStopped(t *testing.T) {
+	f := newFixture(t, 1)
+	runner := f.newRunner()
+	ctx, cancel := context.WithCancel(t.Context())
+	var run sync.WaitGroup
+	run.Go(func() { _ = runner.Run(ctx) })
+	for runner.GetStatus().Location == "" {
+		time.Sleep(20 * time.Millisecond)
+	}
+	// Like a copy in progress, this keeps Run from reading the files.
+	cancel()
+	run.Wait()
+	require.NoError(t, os.Remove(filepath.Join(runner.CredentialsDirectory, config.BackupFileName)))
+	if status := runner.CheckStatus(t.Context(), false); !strings.Contains(status.Problem, "disabled") {
+		t.Errorf("status={%v}, expected a disabled backup that may still copy", status)
+	}
+}

@@ -3,6 +3,7 @@
 - [An added log archive spoiled the last cut of the old one](added-archive-splits-cycles.md)
 - [One wrong clock made backups unrestorable, or deleted them](archive-clock.md)
 - [The log archive waited for hours for a snapshot that no leader took](archive-needs-later-snapshot.md)
+- [The status showed no backup while a last copy was running](copy-outlasts-disabled-status.md)
 - [A cut-off log archive gave a backup without confirmed writes](cut-off-archive.md)
 - [Damage elsewhere kept a group from its intact copy](damage-prevents-rebuild.md)
 - [`backup status` on a damaged manifest stopped the backup](damaged-manifest-stops-copies.md)
