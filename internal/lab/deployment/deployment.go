@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -72,10 +73,17 @@ func (d *Deployment) GetMachinePath(host string, names ...string) string {
 }
 
 // Start creates a cluster on the given machines, as for ListHosts, and returns when it is ready and every machine has joined.
+// The first site runs every leader and the active finder, so that its loss is the worst case.
 func (d *Deployment) Start(ctx context.Context, hosts, archiveHosts, spareHosts string, overrides []string) error {
+	var sites []string
+	for name := range strings.FieldsSeq(hosts) {
+		if _, site, hasSite := strings.Cut(name, "@"); hasSite && !slices.Contains(sites, site) {
+			sites = append(sites, site)
+		}
+	}
 	_, err := cluster.Initialize(d.GetOperatorDirectory(), cluster.Deployment{
 		Hosts: d.ListHosts(hosts), ArchiveHosts: d.ListHosts(archiveHosts), SpareHosts: d.ListHosts(spareHosts),
-		BasePort: cluster.DefaultBasePort, DataDirectory: cluster.DefaultDataDirectory,
+		BasePort: cluster.DefaultBasePort, DataDirectory: cluster.DefaultDataDirectory, PreferredSites: sites,
 	}, overrides)
 	if err != nil {
 		return err

@@ -57,8 +57,6 @@ func TestMachineStopsARemovedFinderAndGateway(t *testing.T) {
 	t.Parallel()
 	started, _ := startDeployment(t, "1@a 2@b 3@c", "", "", "finder_count=2", "ledger_count=1")
 	ctx := newWaitContext(t)
-	// By default the finder of the second site would be the active one.
-	require.NoError(t, started.SetSites(ctx, nil, []string{"a", "b", "c"}))
 	waitForLeadersIn(ctx, t, started.Access, "a")
 	for _, role := range []config.Role{config.RoleGateway, config.RoleFinder} {
 		id := config.NodeID{Role: role, Member: 1}
