@@ -21,7 +21,8 @@ A slow follower still stores and acknowledges each entry, so it remains part of 
 | The follower refuses appends, until Raft sends a snapshot | The group has no spare for its commits meanwhile, and none at all during a long transfer |
 | Raft's own snapshot | Raft ignores one whose entries the log has, and installing it would discard acknowledged entries |
 | A snapshot after a fixed lag | A snapshot holds the whole history, which can be a thousand times the backlog |
-| **A snapshot that replaces only the state and the history, once it is smaller than the unapplied log** | Chosen. The log is bounded by about the data's size, and transfers at most double the follower's traffic |
+| A snapshot that replaces only the state and the history, once it is smaller than the unapplied log | Built in 5deef03b, and removed: its installation [blocked votes and appends](../bugs/replication/backlog-skip-blocks-failover.md). It never applied to a ledger with a long history |
+| **None** | Chosen. The log grows until the follower catches up, as it did in 0.5.0 for a follower below half of the log's rate |
 
 ## Who else follows a replica
 
@@ -35,7 +36,7 @@ A slow follower still stores and acknowledges each entry, so it remains part of 
 ## Results
 
 `tiered --rate 35000 --participants 40000` with two ledgers on three cores of a shared machine. One replica of ledger 1 ran alone on a fourth core, of which a real-time process took a share in periods of 50 ms
-for 20 s. A patched build enabled transfers on one host. Each figure is from **one run**, and every audit passed. "Before" is d06a99d2; some later runs include other changes of the same day. Without a fault the p99 is 1.0 s.
+for 20 s. A patched build enabled transfers on one host. The code still skipped backlogs, but no run did so. Each figure is from **one run**, and every audit passed. "Before" is d06a99d2; some later runs include other changes of the same day. Without a fault the p99 is 1.0 s.
 
 | Case | p99; worst second, before | After |
 |---|---|---|
@@ -49,13 +50,12 @@ for 20 s. A patched build enabled transfers on one host. Each figure is from **o
 
 The follower that was up to date won each election, so a failover beside a lagging one was no slower than before. Until the old leader returns, every commit needs the slow machine's acknowledgement.
 
-The simulation has no slow follower. A patched one, with 1,834 skipped backlogs in 40 seeds of each kind, found no violation.
+The simulation has no slow follower. A patched one, with 1,834 skipped backlogs in 40 seeds of each kind, found no violation of safety. It did not reveal the outage.
 
 ## What still stands in the way
 
 - **Two slow followers.** The leader moves to the fastest machine, so its followers are the slower two. On 24 machines at 1.1 million postings/s both were 90-100% busy, and ledger 1 refused work in 10 of 64 seconds.
   In six of those, the faster one had under 40 entries queued, so its surcharge had probably made it ask. A request now needs a queue of over a second. That change was tested only in lockstep.
-- **A snapshot holds the whole history.** It helps a young or small group, and bounds the log of the others, but [does not keep their follower ready](../bugs/replication/slow-follower.md).
-  Sending only the history since the follower's position needs files that replicas share.
-- **A hung state machine** can install no snapshot, so its log still grows until the replica restarts.
+- **A slow or hung follower's log has no bound**, and [it is not ready](../bugs/replication/slow-follower.md). A snapshot would have to be installed outside the log's write loop.
+  It also holds the whole history: sending only the part since the follower's position needs files that replicas share.
 - If the only follower that is up to date fails together with the leader, the group waits for the other's backlog.

@@ -87,6 +87,10 @@ func (l *archiveLink) dispatchOutput(output core.Output) {
 	if output.NeedsArchiveSnapshot {
 		l.node.workers.Go(l.transferSnapshot)
 	}
+	if output.MinSnapshotIndex != 0 {
+		l.node.minSnapshotIndex.Store(output.MinSnapshotIndex)
+		wait.NotifyWaiter(l.node.snapshotDue)
+	}
 	if output.IsArchiveSilent {
 		wait.NotifyWaiter(l.silence)
 	}

@@ -49,10 +49,6 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.peers[transfer.To].startTransfer(transfer)
 	}
 	n.archive.dispatchOutput(output)
-	if output.MinSnapshotIndex != 0 {
-		n.minSnapshotIndex.Store(output.MinSnapshotIndex)
-		wait.NotifyWaiter(n.snapshotDue)
-	}
 	if output.NeedsWitnessReport {
 		n.workers.Go(n.queryWitnesses)
 	}
@@ -114,7 +110,6 @@ func (n *Node) runWrites() {
 
 func (n *Node) persistWrites(writes []core.Write) error {
 	if staged := writes[0].Snapshot; staged != nil {
-		previousIndex := n.store.GetSnapshotMetadata().GetIndex()
 		if !n.withApplier(func() error {
 			n.pacer.resetProgress()
 			return n.applier.Install(staged)
@@ -123,14 +118,6 @@ func (n *Node) persistWrites(writes []core.Write) error {
 		}
 		n.metrics.countSnapshot("installed")
 		n.config.Logger.Info("installed the leader's snapshot", "index", staged.Metadata.GetIndex())
-		if staged.KeepsLog {
-			// Such a follower may never apply enough for a snapshot of its own.
-			n.workers.Go(func() {
-				n.snapshotMutex.Lock()
-				defer n.snapshotMutex.Unlock()
-				n.compactLog(previousIndex)
-			})
-		}
 	}
 	startedAt := time.Now()
 	if err := core.Persist(n.store, writes); err != nil {
@@ -224,7 +211,7 @@ func (n *Node) runSnapshots() {
 	}
 }
 
-// takeSnapshot writes a snapshot if the pacer has admitted one, the Core requires one or isForced is set, and
+// takeSnapshot writes a snapshot if the pacer has admitted one, the log archive requires one or isForced is set, and
 // compacts the log. A failure stops the member.
 func (n *Node) takeSnapshot(isForced bool) {
 	n.snapshotMutex.Lock()
@@ -251,11 +238,6 @@ func (n *Node) takeSnapshot(isForced bool) {
 	}
 	n.WithState(func() { n.pacer.snapshotTime = time.Since(startedAt) })
 	n.metrics.countSnapshot("taken")
-	n.compactLog(previousIndex)
-}
-
-// compactLog follows a snapshot that has replaced the one at previousIndex. The caller holds snapshotMutex.
-func (n *Node) compactLog(previousIndex uint64) {
 	var index uint64
 	n.driveCore(func(now core.Instant) { index = n.core.GetCompactionIndex(now, previousIndex) })
 	if err := n.store.Log.Compact(index); err != nil {

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,11 +15,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// observedMachine counts its queries and restores, and delays their continuations and its entries.
+// observedMachine counts its queries, and delays their continuations and its entries.
 type observedMachine struct {
 	machine.StateMachine
-	queryCount, restoreCount atomic.Int64
-	queryDelay, applyDelay   atomic.Int64
+	queryCount             atomic.Int64
+	queryDelay, applyDelay atomic.Int64
 	// queriedFile, unless it is nil, is read by each continuation.
 	queriedFile atomic.Pointer[vfs.File]
 }
@@ -28,11 +27,6 @@ type observedMachine struct {
 func (m *observedMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	time.Sleep(time.Duration(m.applyDelay.Load()))
 	return m.StateMachine.Apply(entry, history)
-}
-
-func (m *observedMachine) Restore(reader io.Reader) error {
-	m.restoreCount.Add(1)
-	return m.StateMachine.Restore(reader)
 }
 
 func (m *observedMachine) Query(request machine.Request) machine.Continuation {

@@ -32,25 +32,10 @@ func (s *Store) ExportSnapshot(writer io.Writer) error {
 	})
 }
 
-// GetSnapshotBytes returns the size of the files that ExportSnapshot would write.
-func (s *Store) GetSnapshotBytes() (byteCount int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.snapshot == nil {
-		return 0
-	}
-	for _, stored := range listStoredFiles(s.snapshot.manifest) {
-		byteCount += stored.GetSize()
-	}
-	return byteCount
-}
-
 // StagedSnapshot is an imported snapshot that is durable but not in effect. Its
 // owner installs or discards it.
 type StagedSnapshot struct {
 	Metadata *raftpb.SnapshotMetadata
-	// KeepsLog is set by an owner whose durable log has the snapshot's last entry. InstallSnapshot then leaves the log.
-	KeepsLog bool
 
 	snapshot   *snapshot
 	checkpoint *history.Checkpoint
@@ -110,9 +95,5 @@ func (s *Store) InstallSnapshot(staged *StagedSnapshot) error {
 		return fmt.Errorf("install snapshot: index=%d, expected at least %d", index, s.GetSnapshotMetadata().GetIndex())
 	}
 	s.History.Restore(checkpoint)
-	if staged.KeepsLog {
-		s.Log.AllowCompaction(index)
-		return nil
-	}
 	return s.Log.Reset(index, staged.Metadata.GetTerm())
 }

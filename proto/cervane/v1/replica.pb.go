@@ -2086,8 +2086,6 @@ type MemberReport struct {
 	HasProvenCopy bool `protobuf:"varint,65,opt,name=has_proven_copy,json=hasProvenCopy,proto3" json:"has_proven_copy,omitempty"`
 	// Set in an answer, unless all replicas share a machine.
 	Candidacy *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
-	// Set in an answer by a follower that can skip its backlog with a snapshot: the size of its unapplied log.
-	BacklogBytes int64 `protobuf:"varint,91,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// Set in an answer: the sender's machine has just booted, and its time source has yet to correct its wall clock.
 	IsTimeSourcePending bool `protobuf:"varint,92,opt,name=is_time_source_pending,json=isTimeSourcePending,proto3" json:"is_time_source_pending,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -2402,13 +2400,6 @@ func (x *MemberReport) GetCandidacy() *Candidacy {
 		return x.Candidacy
 	}
 	return nil
-}
-
-func (x *MemberReport) GetBacklogBytes() int64 {
-	if x != nil {
-		return x.BacklogBytes
-	}
-	return 0
 }
 
 func (x *MemberReport) GetIsTimeSourcePending() bool {
@@ -3404,7 +3395,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9f\x0e\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x80\x0e\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3449,11 +3440,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11predecessor_index\x18: \x01(\x04R\x10predecessorIndex\x12*\n" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
-	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x12#\n" +
-	"\rbacklog_bytes\x18[ \x01(\x03R\fbacklogBytes\x123\n" +
+	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x123\n" +
 	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePendingB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\xf0\x01\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-J\x04\b[\x10\\\"\xf0\x01\n" +
 	"\tCandidacy\x12\x1f\n" +
 	"\vis_eligible\x18\x01 \x01(\bR\n" +
 	"isEligible\x12\x12\n" +

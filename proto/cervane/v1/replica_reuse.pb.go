@@ -4825,25 +4825,6 @@ func (m *MemberReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 91:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
-			}
-			m.BacklogBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BacklogBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 92:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeSourcePending", wireType)

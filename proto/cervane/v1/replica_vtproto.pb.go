@@ -1681,13 +1681,6 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.BacklogBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogBytes))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.Candidacy != nil {
 		size, err := m.Candidacy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3461,9 +3454,6 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.Candidacy != nil {
 		l = m.Candidacy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.BacklogBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogBytes))
 	}
 	if m.IsTimeSourcePending {
 		n += 3
@@ -8556,25 +8546,6 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 91:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
-			}
-			m.BacklogBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BacklogBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 92:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeSourcePending", wireType)

@@ -261,10 +261,6 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64, skipped
 
 // Install replaces the state, the history and the log with the Snapshot of a Write.
 func (a *Applier) Install(staged *storage.StagedSnapshot) error {
-	if staged.KeepsLog && staged.Metadata.GetIndex() <= a.position.Index {
-		staged.Discard()
-		return nil
-	}
 	if err := a.store.InstallSnapshot(staged); err != nil {
 		return fmt.Errorf("install snapshot at index=%d: %w", staged.Metadata.GetIndex(), err)
 	}

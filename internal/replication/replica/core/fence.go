@@ -203,7 +203,6 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			Candidacy:       c.describeCandidacy(),
-			BacklogBytes:    c.getBacklogBytes(),
 			ComparedIndex:   comparedIndex,
 			ComparedTermId:  c.findTermID(comparedIndex),
 

@@ -91,7 +91,7 @@ type testGroup struct {
 	now            time.Duration
 	members        []*testMember
 	allowsFailures bool
-	// transfersSnapshots makes the group carry out Output.Transfers and Output.MinSnapshotIndex.
+	// transfersSnapshots makes the group carry out Output.Transfers.
 	transfersSnapshots bool
 	// wallErrors holds the errors of the first three members' wall clocks.
 	wallErrors [3]time.Duration
@@ -198,9 +198,6 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		g.archive.exchangeMessages(now, m, output.ArchiveRequests)
 	}
 	if g.transfersSnapshots {
-		if m.store.GetSnapshotMetadata().GetIndex() < output.MinSnapshotIndex {
-			g.requireNoError(m.applier.BeginSnapshot()())
-		}
 		g.transferSnapshots(m, output.Transfers)
 	}
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)

@@ -45,10 +45,8 @@ func TestKnownIssueRebootWithEveryClockAheadKeepsTheTime(t *testing.T) {
 	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
 }
 
-// A snapshot holds the whole history, so it is then no cheaper than the backlog.
-func TestKnownIssueSlowFollowerOfALargeGroupStaysReady(t *testing.T) {
+func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {
 	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
-	g.transfersSnapshots, leader.state.stateBytes = true, 32<<20
 	g.offerLoad(leader, 12*time.Second)
 	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
 }

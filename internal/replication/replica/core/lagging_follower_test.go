@@ -25,57 +25,18 @@ func TestMajorityKeepsItsRateBesideASlowFollower(t *testing.T) {
 	}
 }
 
-func TestVerySlowFollowerKeepsUp(t *testing.T) {
+// The installation of a snapshot blocks the follower's log writes, and therefore its votes and acknowledgements.
+func TestVerySlowFollowerReceivesNoSnapshotAndThrottlesNothing(t *testing.T) {
 	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
 	g.transfersSnapshots = true
-	slow := followers[0]
-	if share := g.offerLoad(leader, 12*time.Second); share > 0 {
-		t.Errorf("the leader has refused_share=%.2f, expected 0", share)
-	}
-	for range 50 {
-		g.requireNoError(slow.core.CheckProgress(g.getInstant()))
-		g.offerLoad(leader, 100*time.Millisecond)
-	}
-}
-
-func TestFollowerThatSkipsItsBacklogKeepsItsLog(t *testing.T) {
-	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
-	g.transfersSnapshots = true
-	slow := followers[0]
-	for deadline := g.now + 10*time.Second; slow.store.GetSnapshotMetadata() == nil; g.offerLoad(leader, testBatchWindow) {
-		if g.now > deadline {
-			t.Fatal("the follower has installed no snapshot")
+	for range 12 {
+		if share := g.offerLoad(leader, time.Second); share > 0 {
+			t.Errorf("the leader has refused_share=%.2f, expected 0", share)
 		}
+		g.requireNoError(leader.applier.BeginSnapshot()())
 	}
-	if firstIndex, _ := slow.store.Log.FirstIndex(); firstIndex != 1 {
-		t.Errorf("the follower has first_index=%d, expected 1", firstIndex)
-	}
-	if retained := slow.core.getRetainedLog(); retained.index <= slow.store.GetSnapshotMetadata().GetIndex() {
-		t.Errorf("the follower has retained_index=%d, expected one after its snapshot", retained.index)
-	}
-	restarted := g.startMember(slow.getID(), slow.disk)
-	g.runFor(2 * time.Second)
-	if actual, expected := restarted.applier.GetPosition().Digest, leader.applier.GetPosition().Digest; restarted.core.IsFenced() || actual != expected {
-		t.Errorf("is_fenced=%t and digest=%x after a restart, expected false and %x", restarted.core.IsFenced(), actual, expected)
-	}
-}
-
-func TestNoSnapshotIsSentIfItCannotHelp(t *testing.T) {
-	for name, injectFault := range map[string]func(leader *testMember, followers []*testMember){
-		"larger than the backlog": func(leader *testMember, _ []*testMember) { leader.state.stateBytes = 32 << 20 },
-		"follower in each quorum": func(_ *testMember, followers []*testMember) { followers[1].isPaused = true },
-		"hung follower":           func(_ *testMember, followers []*testMember) { followers[0].isApplyStalled = true },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
-			g.transfersSnapshots = true
-			injectFault(leader, followers)
-			g.runFor(unfencedQuestionInterval)
-			g.offerLoad(leader, 6*time.Second)
-			if metadata := followers[0].store.GetSnapshotMetadata(); metadata != nil {
-				t.Errorf("the follower has a snapshot at index=%d, expected none", metadata.GetIndex())
-			}
-		})
+	if metadata := followers[0].store.GetSnapshotMetadata(); metadata != nil {
+		t.Errorf("the follower has a snapshot at index=%d, expected none", metadata.GetIndex())
 	}
 }
 

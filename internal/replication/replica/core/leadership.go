@@ -102,7 +102,6 @@ func (c *Core) runLeaderTimer() {
 	}
 	c.handOverIfUnreachable()
 	c.handOverIfApplyLags()
-	c.sendSnapshotsToLaggingPeers()
 }
 
 func (c *Core) getLeaderDeadline() time.Duration {

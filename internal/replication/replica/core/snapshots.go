@@ -29,7 +29,7 @@ func (c *Core) ReceiveSnapshot(now Instant, leaderID, term uint64, staged *stora
 		Snapshot: newSnapshot(staged.Metadata, c.config.MemberCount),
 	})
 	c.drainRaft()
-	isAccepted := c.incoming == nil || c.acceptBacklogSkip(leaderID, term, staged)
+	isAccepted := c.incoming == nil
 	c.incoming = nil
 	return isAccepted
 }
@@ -37,10 +37,6 @@ func (c *Core) ReceiveSnapshot(now Instant, leaderID, term uint64, staged *stora
 // FinishSnapshotTransfer reports the end of transfer.
 func (c *Core) FinishSnapshotTransfer(now Instant, transfer SnapshotTransfer, isDelivered bool) {
 	c.now = now
-	if transfer.skipsBacklog {
-		c.finishBacklogSkip(transfer, isDelivered)
-		return
-	}
 	status := raft.SnapshotFailure
 	if isDelivered {
 		status = raft.SnapshotFinish

@@ -3,7 +3,6 @@ package core
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -85,7 +84,7 @@ func TestCompactionKeepsOnlyEntriesThatAMemberMayNeed(t *testing.T) {
 
 func (m *recordingMachine) Snapshot() func(io.Writer) error {
 	return func(writer io.Writer) error {
-		_, err := io.CopyN(writer, rand.NewChaCha8([32]byte{}), int64(m.stateBytes))
+		_, err := writer.Write(make([]byte, m.stateBytes))
 		return err
 	}
 }

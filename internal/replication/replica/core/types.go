@@ -138,8 +138,6 @@ type Write struct {
 type SnapshotTransfer struct {
 	To   uint64
 	Term uint64
-	// skipsBacklog is true if Raft has not requested the transfer.
-	skipsBacklog bool
 }
 
 // Output is the work that Advance hands to the driver.

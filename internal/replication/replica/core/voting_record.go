@@ -83,7 +83,7 @@ func (c *Core) GetVotingRecord() VotingRecord {
 // observeWrite runs when write is durable, and before its responses are sent.
 func (c *Core) observeWrite(write Write) {
 	v := &c.voting
-	if write.Snapshot != nil && !write.Snapshot.KeepsLog {
+	if write.Snapshot != nil {
 		v.durable = logPosition{term: write.Snapshot.Metadata.GetTerm(), index: write.Snapshot.Metadata.GetIndex()}
 	}
 	if count := len(write.entries); count > 0 {
