@@ -5,7 +5,7 @@
 - [An accepted loss discarded the most complete log](accepted-loss-elects-prefix.md)
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
-- [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md)
+- [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md) (known issue)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
 - [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md) (known issue)
 - [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)
