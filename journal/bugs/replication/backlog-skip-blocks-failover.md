@@ -24,7 +24,8 @@ The same scenario can exceed its limit of 4 s without any snapshot, because ever
 |---|---|---|
 | Without skipping | 50 s of load | 1.2 and **4.3** s |
 | Without skipping | 12 s | **12.1**, 0.4, 1.5 and 0.9 s. Compilers ran at idle priority during the first |
+| With skipping, before any snapshot was sent | 12 s | 2.2 and **5.1** s |
 | 0.5.0 | 12 s | 2.4, 0.4 and 0.4 s |
 
-In the two long outages, the healthy follower needed several terms to be elected or to remain the leader. In three of the six runs it logged a step-down for an inactive quorum, 2.8 s after its election.
+In the two long outages without skipping, the healthy follower needed several terms to be elected or to remain the leader. In at least three of those six runs it logged a step-down for an inactive quorum, 2.8 s after its election.
 Why the starved follower does not answer for that long is unknown. The runs are too few to tell whether 0.5.0, whose leader throttled for one follower, differs.
