@@ -81,9 +81,9 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 51 | not reached | Row with a benchmark only |
 | 52 | not reached | Listed again, with a test |
 | 53 | fixed | Only because the previous release is now 0.5.0; no code changed |
-| 54 | not reached | New row and test |
-| 55 | not reached | Row moved out of the impossibilities |
-| 56 | attempted | An earlier transfer did not help, and was reverted; a scenario only |
+| 54 | partly fixed | A majority sets the pace, and overloaded leaders and finders move. A gateway, an archive and a busy driver do not |
+| 55 | attempted | Skipping the backlog with a snapshot prolonged a failover, and was removed |
+| 56 | fixed | Starved roles move within a second; `slow-client-site` passes |
 | 57 | not reached | Row and test as before |
 | 58 | not reached | Row and test as before |
 | 59 | partly fixed | No restart after an error; three rows with tests for the rest |
@@ -101,7 +101,7 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 71 | attempted | Not reproduced; shares K43's row |
 | 72 | fixed | Its likely cause; never reproduced |
 | 73 | fixed | Its cause by the code; never reproduced |
-| 74 | not reached | Shares a row with K75, no test |
-| 75 | not reached | As K74 |
+| 74 | not reached | A shared row, no test |
+| 75 | partly fixed | The median second has no trend; snapshots and a full disk still cause slow ones. The wait of 1,427 s was not reached |
 | 76 | not reached | The earlier fix is unconfirmed; shares a row with K77, no test |
 | 77 | partly fixed | One more cause fixed (b663fa42); the stress run was not repeated |

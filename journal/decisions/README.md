@@ -69,7 +69,7 @@
 - [Every entry ends with a round of payments](intraday-payments.md)
 - [Job leases beside faults](job-leases.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
-- [Why latency grew with the length of a run](latency-of-long-runs.md)
+- [Why latency grew with the length of a run](latency-of-long-runs.md) (known issue)
 - [Where leaders run](leader-preference.md)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)

@@ -17,7 +17,7 @@
 - [What version 7 and the log archive cost in speed](cost-of-version-7.md)
 - [Failover, slow followers and the replica's CPU under load](failover-under-load.md)
 - [The checks on the finished code](final-check.md)
-- [The final runs on one machine](final-one-machine-runs.md) (known issue)
+- [The final runs on one machine](final-one-machine-runs.md)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)
 - [The independent check](independent-check.md)
 - [The latency of a cycle](latency-of-a-cycle.md)
@@ -31,7 +31,7 @@
 - [Submitted cycles on 1, 2 and 4 shards](shard-scaling.md)
 - [Stalls of a large ledger](snapshot-stalls.md)
 - [Why `sparse` degrades after 30 seconds](sparse-limits.md)
-- [The speed of version 8](speed-of-version-8.md)
+- [The speed of version 8](speed-of-version-8.md) (known issue)
 - [Streams and retries at several hundred thousand postings a second](stream-scaling.md)
 - [The cost of sweeps as unfundable debts pile up](sweep-cost.md)
 - [The targets of version 7](targets-of-version-7.md)

@@ -22,9 +22,122 @@ In `sparse` (80 s, beside compilers, stopped before its audit) the planner was f
 
 So one machine is near three limits at once: the disk's bandwidth at 1,030 bytes for a posting, the CPU time, and two serial stages. Connections are only 3% of the nodes' CPU time at this rate.
 
+## One machine, at 50632d46
+
+A virtual machine with 32 cores ran nothing else. Every command has `--set shard_count=2 --defer-audit`. Such machines differ by about 20%, so only the runs of one table compare.
+
+`bench tiered --rate 420000 --skew 0.95 --duration 200s` ran alternately with 9c80b0ab. Five of the six runs were stopped before their audits, and so have only each second's p99.
+
+| Seed | Commit | The median second's p99 in each third, s | Worst second, s | Seconds above 1.5 s | us a posting, in periods of 20 s |
+|---|---|---|---|---|---|
+| 20601 | 9c80b0ab | 9.1, 17.2, 24.0 | 40.8 | 228 of 230 | 60-70 |
+| | New | 1.30, 1.30, 1.32 | 4.7 | 31 of 201 | 50-54 |
+| 20602 | 9c80b0ab | 1.59, 1.38, 1.78 | 10.8 | 113 of 209 | 54-61 |
+| | New | 1.34, 1.29, 1.29 | 2.3 | 14 of 201 | 48-54 |
+| 20603 | 9c80b0ab | 1.49, 1.67, 4.73 | 9.2 | 123 of 204 | 53-60 |
+| | New | 1.27, 1.27, 1.29 | 1.7 | 4 of 201 | 50-53 |
+
+The median second has no trend any more, but each new run had its worst second in the last third. Memory still grows with the open debts, from 21 to 35 GiB.
+The first old run was also the first on a fresh machine, and its host withheld more.
+
+These single runs passed their audits. The first is that of seed 20602 above.
+
+| | `tiered --rate 420000`, 200 s | `tiered --rate 540000`, 90 s | `sparse`, 150 s |
+|---|---|---|---|
+| Target | p99 <= 1.5 s. **Missed** | 400,000/s at 1.5 s. **Missed** | Sustained at 1.5 s. **Missed** |
+| Discharges/s in the steady state | 312,200 | 390,500 | 95,000 |
+| The whole cycle: p50; p99; max, ms | 837; **1,691**; 3,007 | 1,219; **2,693**; 23,559 | 999; **1,555**; 2,099 |
+| A posting's result: p50; p99 | 179; 404 | 209; 1,014 | 177; 285 |
+| From the last posting to the submission | 424; 854 | 528; 1,645 | 439; 814 |
+| From the submission to SETTLED | 416; 1,006 | 688; 1,457 | 557; 915 |
+| Time until the last cycle; the audit | 201; 136 s | 95; 83 s | 151; 99 s |
+| The limit by CPU; by disk, for the bytes written | 27; 150-190 s | 16; 85-107 s | Not counted; 105-130 s |
+| Cores that were busy; that waited for the disk | 21-23.5; 0.7-3.3 | 25-27; 0.3-1.7 | 25; 1.3-2.0 at the end |
+| us a posting; bytes written for it | 50; 900 | 48; 880 | 247 at the end; 3,500 |
+| Ledger 1's loop; the planner | 70-76%; up to 65% | 89-95%; 87-100% | 78%; 92% at the end |
+| Why the slowest were slow | The periods with a second above 2 s had snapshots, and 2 to 3.3 cores waiting for the disk | Every process waited for a core. The maximum arose before submission, probably in [the busiest pair](../decisions/pair-window.md) | The planner. The median second's p99 rose from 1.03 to 1.34 s, so a longer run may fall behind |
+
+### A higher priority for the serial stages
+
+At 540,000 postings/s, the threads of each sampled process waited for a core 1.3 to 1.7 times as long as they ran, although 4 of 32 cores were idle on average. So the work comes in bursts.
+An external script gave ledgers 1 and 2 and the finders a nice value of -10, in three alternating pairs of 38 s without an audit. That halved their waits, and ledger 1's loop fell from 95% to 80%.
+But the shards' drivers rose to 80-93%, and the worst seconds were 3.5, 3.0 and 2.3 s against 8.2, 4.2 and 2.1. It steadies an overload, and does not reach the target. It needs privileges, and was not built.
+
 ## Questions for separate machines
 
 One machine cannot show a slow machine beside fast ones, or any rate above about 550,000 postings/s.
 
 1. Does a majority's pace, with roles that leave a slow machine, hold the p99 on 24 machines that nobody has selected, and with one of them at half speed?
 2. Which stage saturates first on the way to 1.1 million postings/s, which are 800,000 discharges/s?
+
+## 24 machines
+
+The placement and the method are those of [where-the-time-goes.md](where-the-time-goes.md#the-second-table-at-8ad65327), with seven runners. **No machine was selected or replaced.** There were three sets of machines, and this section has every run on them.
+Their hosts were busy: in each set, several machines lost 30 to 60% of their time for minutes. Traffic passes through tunnels that use the machines' cores. Together the runs took 183 core-hours.
+
+### The second table, at 32457ab1
+
+One run of `bench tiered --rate 820000 --duration 180s --defer-audit --seed 21001` on the third set: 148 million postings, 109 million discharges, and a passing audit. The shares within the busy time are from 7 s of `perf` stacks.
+
+| Question | Measured |
+|---|---|
+| Discharges/s from second 60 | **610,800, at a p99 of 1.98 s.** Over the whole run the p99 was 2.51 s, and the maximum 5.2 s. From second 100, the median second had 1.26 s, and 3 of 80 were above 1.5 s |
+| Time | 181.3 s, of which the schedule is 180 s; the deferred audit took 326 s more |
+| The limit | 17 s by disk (140 GB over 24 disks at 350 MB/s); 8 s by CPU |
+| Postings applied: half of the machines; 90%; the last | 181; 181; 181 s, sampled each second |
+| Cycles settled | 182; 182; 182 s |
+| A posting's result: p50; p99 | 189; 558 ms |
+| From the last posting to the cycle's submission | 432; 1,114 ms |
+| From the submission to SETTLED | 412; 1,986 ms |
+| The machines' time | Computing 25%, sending 4%, disk 1.2% and 0.6% of waiting for it, withheld by the hosts 11%, idle 58% |
+| The serial stages | One follower of ledger 1 was 93-100% busy throughout, and lagged without slowing its group. Its leader was 57-71% busy |
+| The nodes' CPU time for a posting | 58 us |
+| Why the slowest were slow | **A slower machine.** Shard 3's leader lost half of its time, and its driver was 77-94% busy. It moved only at second 72, when its apply loop had a backlog too |
+
+### Old and new on the same machines
+
+`bench tiered --rate 620000 --duration 50s` with a live audit ran alternately on the second set. From second 16, a busy loop took half of every core of one machine for 25 s.
+Besides, a follower of ledger 1 lost about 40% to its host in every run. All six audits passed, and the cleared value differs by at most 0.05 points.
+
+| Seed | 9c80b0ab: p99; the last cycle | 50632d46 | Seen in the new run |
+|---|---|---|---|
+| 20901 | 37.2; 88 s | 2.94; 54 s | |
+| 20902 | 39.5; 91 s | 5.94; 51 s | Postings waited for up to 5.8 s, mostly before the busy loop began |
+| 20903 | 7.23; 56 s | **28.8**; 80 s | From second 30, the machine with ledger 1's gateway and log archive lost 67% |
+
+The majority's pace removes the slow follower's effect, but **the target of 2 s beside a slow machine is missed**, and the third pair is worse.
+
+### The other runs
+
+| Set, commit | `bench tiered` | Discharges/s | p99 | Audit | Seen |
+|---|---|---|---|---|---|
+| First, f40177c4 | `--rate 820000`, 110 s | About 605,000 by the ledgers' counters | 2.31 s | Live; passed 27 s late | A busy loop took half of the machine of ledger 1's leader for 30 s, and the first 20 s showed no effect. The worst seconds were the first 12, and [a runner's pauses](../decisions/several-runners.md#at-11-million-postings-a-second) |
+| First, f40177c4 | `--rate 1100000`, 70 s | About 810,000 | 2.4 to 3.9 s in typical seconds | Stopped unfinished | Both followers of ledger 1 were full |
+| Second, 50632d46 | `--rate 1100000`, 200 s | About 740,000 | Up to 72 s | Not run | Two of ledger 1's machines lost 25 to 50%, and it took about 250,000 of its 340,000 postings/s |
+| Third, 32457ab1 | `--rate 1100000`, 70 s | About 815,000 | 1.3 to 3.9 s in the median second of each ten; at worst 4.6 s | Stopped unfinished | Two of ledger 3's machines lost about half at once |
+
+So 1.1 million postings/s are sustained for a minute on two sets of three, but **800,000 discharges/s at 1.5 s is missed**, and no run at that rate has a complete audit. No run lasted five minutes.
+
+## Each change
+
+Each entry gives its changes' gains alone, and what failed.
+
+| Part | Entries |
+|---|---|
+| The slowest replica, and roles on slow machines | [majority-pace](../decisions/majority-pace.md), [overloaded-roles](../decisions/overloaded-roles.md) |
+| Snapshots, the disk and memory | [latency-of-long-runs](../decisions/latency-of-long-runs.md), [shared-archive-syncs](../decisions/shared-archive-syncs.md), [merge-bytes](../decisions/merge-bytes.md), [huge-page-repair](../decisions/huge-page-repair.md) |
+| The finder | [concurrent-commits](../decisions/concurrent-commits.md), [sparse-searches](../decisions/sparse-searches.md), [hub-distances](../decisions/hub-distances.md), [repeated-postings](../decisions/repeated-postings.md) |
+| A ledger's apply loop | [apply-cost](../decisions/apply-cost.md), [ledger-worker-count](../decisions/ledger-worker-count.md) |
+| Codecs, shards, the gateway and the audit | [codec-cpu-time](../decisions/codec-cpu-time.md), [posting-path](../decisions/posting-path.md), [audit-read-ahead](../decisions/audit-read-ahead.md) |
+
+## What stands in the way
+
+1. **Three roles do not leave a slow machine.** A shard's leader ignores its driver's queue, which kept the second table's p99 above 2 s for most of the first 70 s. A gateway's clients and a log archive stay too, which gave 28.8 s.
+   The first needs only the driver's backlog in the leader's candidacy, and is the cheapest gain that is left.
+2. **Two slow machines of one group** still set its pace, as they must with three replicas. Ledger 1 then took 250,000 postings/s. Only a faster loop, or a ledger divided by account, gives slack for that.
+3. **CPU time on one machine.** A posting takes 48 to 50 us against a limit of 10, and the ledgers have two thirds of it. Their `Apply` is 20,000 instructions in 200 functions, and [no change removed more than 4%](../decisions/apply-cost.md).
+   One command for a cycle's legs would save under 1%, and framed connections about 2%, so neither was built.
+4. **The disk of one machine.** 450 MB/s at 540,000 postings/s is all that it sustains. Hashlocks and secrets are half of the logs and records. Secrets of 128 bits would save 140 bytes, and were declined.
+5. **Snapshots hold the whole state,** so each slows the apply loop by about 14% for a time that grows with it. Incremental snapshots were not built.
+6. **The planner of `sparse`** was 92% busy after 150 s, and the machine had 25 of 32 cores busy.
+7. **Ledger 1's limit of 25 million open debts** would end a run at 1.1 million postings/s after about 270 s.
