@@ -49,6 +49,8 @@ type Scaler struct {
 	sampledAt  time.Time
 	cpuTime    time.Duration
 	busyCores  float64
+	// hasBacklog is true if ReportBacklog has been called since the last sample.
+	hasBacklog atomic.Bool
 }
 
 // NewScaler limits the process to maxCount threads, or to the available cores if
@@ -83,6 +85,11 @@ func (s *Scaler) AddAllThreads() {
 	runtime.GOMAXPROCS(s.count)
 }
 
+// ReportBacklog counts a goroutine with a long queue as one busy core at the next sample, however little CPU time it has
+// received. With GOMAXPROCS=1, every other goroutine would wait for its time slice at each wake-up.
+// See journal/bugs/replication/starved-follower.md.
+func (s *Scaler) ReportBacklog() { s.hasBacklog.Store(true) }
+
 func (s *Scaler) computeCount(now time.Time, cpuTime, lateness time.Duration) int {
 	busyCores := float64(cpuTime-s.cpuTime) / float64(max(now.Sub(s.sampledAt), 1))
 	s.sampledAt, s.cpuTime, s.busyCores = now, cpuTime, busyCores
@@ -90,7 +97,11 @@ func (s *Scaler) computeCount(now time.Time, cpuTime, lateness time.Duration) in
 	if lateness >= starvedLateness && busyCores >= minStarvedCores {
 		factor = starvedThreadsPerBusyCore
 	}
-	requiredCount := min(max(int(math.Ceil(busyCores*factor)), s.minCount), s.maxCount)
+	minCount := s.minCount
+	if s.hasBacklog.Swap(false) {
+		minCount = max(minCount, threadsPerBusyCore)
+	}
+	requiredCount := min(max(int(math.Ceil(busyCores*factor)), minCount), s.maxCount)
 	if requiredCount >= s.count || now.Sub(s.requiredAt) >= scaleDownDelay {
 		s.count, s.requiredAt = requiredCount, now
 	}

@@ -11,6 +11,7 @@ func TestThreadCountFollowsUsage(t *testing.T) {
 		name          string
 		busyCores     float64
 		lateness      time.Duration
+		hasBacklog    bool
 		expectedCount int
 	}{
 		{name: "idle within the delay", busyCores: 0.01, expectedCount: 16},
@@ -26,12 +27,19 @@ func TestThreadCountFollowsUsage(t *testing.T) {
 		{name: "two starved threads", busyCores: 0.3, lateness: starvedLateness, expectedCount: 4},
 		{name: "contention ends", busyCores: 0.3, expectedCount: 4},
 		{name: "light load under contention", busyCores: 0.1, lateness: time.Second, expectedCount: 1},
+		{name: "starved with a backlog", busyCores: 0.09, hasBacklog: true, expectedCount: 3},
+		{name: "backlog ends within the delay", busyCores: 0.09, expectedCount: 3},
+		{name: "backlog ends after the delay", busyCores: 0.09, expectedCount: 1},
+		{name: "backlog of busy threads", busyCores: 2, hasBacklog: true, expectedCount: 6},
 	}
 	now := time.Unix(0, 0)
 	scaler := &Scaler{minCount: 1, maxCount: 16, count: 16, requiredAt: now, sampledAt: now}
 	for _, sample := range samples {
 		now = now.Add(time.Second)
 		cpuTime := scaler.cpuTime + time.Duration(sample.busyCores*float64(time.Second))
+		if sample.hasBacklog {
+			scaler.ReportBacklog()
+		}
 		if count := scaler.computeCount(now, cpuTime, sample.lateness); count != sample.expectedCount {
 			t.Errorf("%s: count=%d, expected %d", sample.name, count, sample.expectedCount)
 		}

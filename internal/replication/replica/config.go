@@ -76,6 +76,9 @@ type Hooks struct {
 	// OnElected precedes OnLeadership(true), as soon as the member admits commands.
 	// Unlike the other hooks, it must use neither the state machine nor the Node.
 	OnElected func()
+	// OnApplyBacklog is called repeatedly while the member applies entries that have been due for
+	// minReportedApplyWait. It has the restrictions of OnElected.
+	OnApplyBacklog func()
 	// OnSettings receives each revision of the group's settings that the member
 	// applies or restores, and must not modify it. An error stops the member.
 	OnSettings func(settings *pb.GroupSettings) error

@@ -147,6 +147,9 @@ func (n *Node) withApplier(action func() error) bool {
 // reportInterval keeps the Core's view of a long backlog current, on which admission and throttling depend.
 const reportInterval = 5 * time.Millisecond
 
+// minReportedApplyWait exceeds the wait behind a burst of entries, or behind a short stall of the machine.
+const minReportedApplyWait = time.Second
+
 func (n *Node) runTasks() {
 	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
 		for len(backlog) > 0 {
@@ -162,7 +165,12 @@ func (n *Node) runTasks() {
 			n.stages.takenTaskCount.Add(int64(-count))
 			n.stages.apply.FinishStep(startedAt)
 			n.metrics.applySeconds.Add(time.Since(startedAt).Seconds())
-			n.driveCore(func(now core.Instant) { n.core.FinishTasks(now, backlog[:count], position) })
+			n.driveCore(func(now core.Instant) {
+				n.core.FinishTasks(now, backlog[:count], position)
+				if n.config.Hooks.OnApplyBacklog != nil && n.core.GetApplyWait(now) >= minReportedApplyWait {
+					n.config.Hooks.OnApplyBacklog()
+				}
+			})
 			// The rest of a long backlog would keep the applied entries in memory.
 			clear(backlog[:count])
 			backlog = backlog[count:]

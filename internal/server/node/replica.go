@@ -39,6 +39,7 @@ func (e *Environment) StartReplica(
 	}
 	// A follower has few threads, and a new leader starts with a backlog.
 	hooks.OnElected = e.threadScaler.AddAllThreads
+	hooks.OnApplyBacklog = e.threadScaler.ReportBacklog
 	hooks.OnSettings = e.settings.observeStored
 	e.witness.Watermarks, _ = stateMachine.(witness.WatermarkReader)
 	onApplied := hooks.OnApplied

@@ -5,7 +5,7 @@
 - [An accepted loss discarded the most complete log](accepted-loss-elects-prefix.md)
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
-- [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md) (known issue)
+- [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
 - [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md) (known issue)
 - [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)
@@ -52,6 +52,7 @@
 - [A witness that was still starting missed a rollback](slow-witness.md)
 - [Failed snapshot transfers were repeated at once](snapshot-retries.md)
 - [A restarted group chose a time that the others did not have](start-time-regressions.md)
+- [A starved follower delayed a failover](starved-follower.md) (known issue)
 - [A starved leader kept its role for seconds](starved-leader.md)
 - [The term IDs of a witness that answered in time were not compared](survey-ignores-witnessed-terms.md)
 - [Two lost disks of three gave an old balance](two-disks-lost.md)

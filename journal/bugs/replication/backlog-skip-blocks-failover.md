@@ -16,9 +16,9 @@ and be ordered with compaction and with a snapshot that Raft requests meanwhile.
 
 **Test.** `TestVerySlowFollowerReceivesNoSnapshotAndThrottlesNothing`.
 
-## Still open
+## Outages without a snapshot
 
-The same scenario can exceed its limit of 4 s without any snapshot, because every election and commit then needs the starved follower. Each cluster had four cores of a shared machine.
+The same scenario could exceed its limit of 4 s without any snapshot, because every election and commit then needs the starved follower. Each cluster had four cores of a shared machine.
 
 | Code | Leader killed after | Outages |
 |---|---|---|
@@ -28,4 +28,4 @@ The same scenario can exceed its limit of 4 s without any snapshot, because ever
 | 0.5.0 | 12 s | 2.4, 0.4 and 0.4 s |
 
 In the two long outages without skipping, the healthy follower needed several terms to be elected or to remain the leader. In at least three of those six runs it logged a step-down for an inactive quorum, 2.8 s after its election.
-Why the starved follower does not answer for that long is unknown. The runs are too few to tell whether 0.5.0, whose leader throttled for one follower, differs.
+[starved-follower.md](starved-follower.md) has the cause, its fix, and more runs of 0.5.0.
