@@ -9,7 +9,8 @@ It also measured the wait for the group with its wall clock alone, which can ste
 
 **Fix.** It subtracts the largest advance of a running group's time: the age, a tenth of it, the step of 1 s that is taken at once, and 1% of drift. The age is the greater of the wall clock's and the monotonic clock's.
 
-**Cost.** A start can deliver earlier events, from 1 s plus 11% of its age.
+**Cost.** The margin of 1 s plus 11% of the age first applied to every start, so `events follow --from-now` delivered earlier events without any fault. Now it applies only if the group's
+time differs from the gateway's clock by over 0.5 s, or that clock has stepped. A correction that the gateway's machine did not share, and that has ended since the start, therefore gets no margin.
 
 **Test.** `TestStartSkipsNoEventWhileTheGroupsTimeRunsFast`.
 

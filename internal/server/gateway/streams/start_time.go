@@ -3,12 +3,14 @@ package streams
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,12 +18,19 @@ import (
 // firstSearchStep is the distance from the tip, in cursors, at which the search for a start begins.
 const firstSearchStep = 256
 
+// maxClockDifference exceeds the delay of a group's entry on its way to a gateway. A longer one only makes a start earlier.
+const maxClockDifference = 500 * time.Millisecond
+
+var processStartTime = time.Now()
+
 var errRecordRead = errors.New("the first record has been read")
 
 // startTime is the time at which a client began to follow from the tip. The zero value accepts any later tip.
 type startTime struct {
 	time      time.Time
 	retention time.Duration
+	// hasInjectedSkew is true if the settings move a ledger's clock, so that its agreement with this one proves nothing.
+	hasInjectedSkew bool
 }
 
 // getStartTime takes the start_age_ms of a request that has just arrived.
@@ -29,8 +38,11 @@ func (s *Service) getStartTime(ageMS int64) startTime {
 	if ageMS <= 0 {
 		return startTime{}
 	}
-	now := time.Now()
-	return startTime{now.Add(-time.Duration(min(ageMS, now.UnixMilli())) * time.Millisecond), s.getFileSettings().HistoryRetention}
+	now, settings := time.Now(), s.getFileSettings()
+	return startTime{
+		time: now.Add(-time.Duration(min(ageMS, now.UnixMilli())) * time.Millisecond), retention: settings.HistoryRetention,
+		hasInjectedSkew: slices.ContainsFunc(settings.GetLedgers(), func(ledger config.Ledger) bool { return ledger.ClockSkew != 0 }),
+	}
 }
 
 // getAge takes the greater of two readings, because the wall clock can step back, and the monotonic clock omits a suspension.
@@ -108,14 +120,25 @@ func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Gr
 		if cursor == tipCursor {
 			return nil
 		}
+		age := s.getAge()
+		if s.hasInjectedSkew || hasClockDisagreement(timeMS) {
+			age = core.GetMaxTimeAdvance(age)
+		}
 		// The age is rounded up.
-		startMS = timeMS - core.GetMaxTimeAdvance(s.getAge()).Milliseconds() - 1
+		startMS = timeMS - age.Milliseconds() - 1
 		return errRecordRead
 	})
 	if errors.Is(err, errRecordRead) {
 		return startMS, nil
 	}
 	return 0, group.ConvertError(err)
+}
+
+// hasClockDisagreement reports whether a group with the present time groupTimeMS may have run faster than this process's
+// clock: the two differ, or this machine's wall clock has stepped.
+func hasClockDisagreement(groupTimeMS int64) bool {
+	step := time.Since(processStartTime.Round(0)) - time.Since(processStartTime)
+	return max(step.Abs(), time.Since(time.UnixMilli(groupTimeMS)).Abs()) > maxClockDifference
 }
 
 // nextRecord is the first message of a subscription after afterCursor.
