@@ -18,8 +18,7 @@ The [known issues](../README.md#known-issues) describe what is open, and [the ta
 
 ## Cost
 
-No figure comes from a quiet machine. On a shared one, `tiered-peak` and `scarce` were unchanged, `bursts` was slower in all nine pairs (2-6% at the p99 in the last two).
-The p99 of trades rose from 0.79 to 1.03 s with their first fix, and was 0.82 s in two of three runs of [the final one](bugs/moves/trade-settled-before-second-leg.md).
+On a quiet machine, [no lighter case is slower](measurements/speed-of-version-8.md#the-lighter-cases) than in 0.5.0, but `trades` takes about a quarter more CPU time.
 An import of 200,000 numeric IDs takes 2.8-3.3 s on three cores instead of 1.3 s, because [every ID is now looked up](decisions/id-spellings.md#the-time-of-the-look-ups).
 
 ## Known before

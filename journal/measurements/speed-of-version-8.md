@@ -57,6 +57,12 @@ These single runs passed their audits. The first is that of seed 20602 above.
 | Ledger 1's loop; the planner | 70-76%; up to 65% | 89-95%; 87-100% | 78%; 92% at the end |
 | Why the slowest were slow | The periods with a second above 2 s had snapshots, and 2 to 3.3 cores waiting for the disk | Every process waited for a core. The maximum arose before submission, probably in [the busiest pair](../decisions/pair-window.md) | The planner. The median second's p99 rose from 1.03 to 1.34 s, so a longer run may fall behind |
 
+### The lighter cases
+
+`tiered-peak`, `scarce`, `x10`, `bursts`, `trades` and `failover` ran alternately with 9c80b0ab, with seeds 20701 to 20703, and passed their audits. [The manual](../../docs/performance.md#results) has the figures.
+No p99 rose by more than 1%, and the cleared value differs by at most 0.03 points. `trades` takes 1.2 to 1.6 cores more, probably for the [confirmation of each trade's payment](../bugs/moves/trade-settled-before-second-leg.md).
+`members` ran once on each commit, and a timeout of 200 s ended both runs early, so it is not shown to be unchanged. Its streams had caught up 7.4 s after the gateway's kill, against 6.2 s.
+
 ### A higher priority for the serial stages
 
 At 540,000 postings/s, the threads of each sampled process waited for a core 1.3 to 1.7 times as long as they ran, although 4 of 32 cores were idle on average. So the work comes in bursts.
