@@ -2427,8 +2427,12 @@ type Candidacy struct {
 	BusyShare float32 `protobuf:"fixed32,6,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
 	// The rounds for which the holder of the role must be overloaded before this node takes the role, or 0 if it cannot.
 	TakeoverRoundCount uint32 `protobuf:"varint,7,opt,name=takeover_round_count,json=takeoverRoundCount,proto3" json:"takeover_round_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The share of that second for which a shard's leader has run its driver.
+	DriverBusyShare float32 `protobuf:"fixed32,8,opt,name=driver_busy_share,json=driverBusyShare,proto3" json:"driver_busy_share,omitempty"`
+	// The share of a second that a fixed amount of work has recently taken on a shard's replica, or 0 if it was not measured.
+	ProbeShare    float32 `protobuf:"fixed32,9,opt,name=probe_share,json=probeShare,proto3" json:"probe_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Candidacy) Reset() {
@@ -2506,6 +2510,20 @@ func (x *Candidacy) GetBusyShare() float32 {
 func (x *Candidacy) GetTakeoverRoundCount() uint32 {
 	if x != nil {
 		return x.TakeoverRoundCount
+	}
+	return 0
+}
+
+func (x *Candidacy) GetDriverBusyShare() float32 {
+	if x != nil {
+		return x.DriverBusyShare
+	}
+	return 0
+}
+
+func (x *Candidacy) GetProbeShare() float32 {
+	if x != nil {
+		return x.ProbeShare
 	}
 	return 0
 }
@@ -3443,7 +3461,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x123\n" +
 	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePendingB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-J\x04\b[\x10\\\"\xf0\x01\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-J\x04\b[\x10\\\"\xbd\x02\n" +
 	"\tCandidacy\x12\x1f\n" +
 	"\vis_eligible\x18\x01 \x01(\bR\n" +
 	"isEligible\x12\x12\n" +
@@ -3454,7 +3472,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"backlog_ns\x18\x05 \x01(\x03R\tbacklogNs\x12\x1d\n" +
 	"\n" +
 	"busy_share\x18\x06 \x01(\x02R\tbusyShare\x120\n" +
-	"\x14takeover_round_count\x18\a \x01(\rR\x12takeoverRoundCount\"z\n" +
+	"\x14takeover_round_count\x18\a \x01(\rR\x12takeoverRoundCount\x12*\n" +
+	"\x11driver_busy_share\x18\b \x01(\x02R\x0fdriverBusyShare\x12\x1f\n" +
+	"\vprobe_share\x18\t \x01(\x02R\n" +
+	"probeShare\"z\n" +
 	"\vRecordedLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +

@@ -2035,6 +2035,18 @@ func (m *Candidacy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbeShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ProbeShare))))
+		i--
+		dAtA[i] = 0x4d
+	}
+	if m.DriverBusyShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.DriverBusyShare))))
+		i--
+		dAtA[i] = 0x45
+	}
 	if m.TakeoverRoundCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakeoverRoundCount))
 		i--
@@ -3488,6 +3500,12 @@ func (m *Candidacy) SizeVT() (n int) {
 	}
 	if m.TakeoverRoundCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakeoverRoundCount))
+	}
+	if m.DriverBusyShare != 0 {
+		n += 5
+	}
+	if m.ProbeShare != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8743,6 +8761,28 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DriverBusyShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.DriverBusyShare = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ProbeShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
