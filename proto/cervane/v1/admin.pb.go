@@ -23,6 +23,114 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WatchShortageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchShortageRequest) Reset() {
+	*x = WatchShortageRequest{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchShortageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchShortageRequest) ProtoMessage() {}
+
+func (x *WatchShortageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchShortageRequest.ProtoReflect.Descriptor instead.
+func (*WatchShortageRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+type ShortageReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The resources of which the node is short, such as "memory", in ascending order.
+	Resources []string `protobuf:"bytes,1,rep,name=resources" json:"resources,omitempty"`
+	// What the processes that share the node's memory can still take before it is short. Absent if that is unknown.
+	SpareMemoryBytes *int64 `protobuf:"varint,2,opt,name=spare_memory_bytes,json=spareMemoryBytes" json:"spare_memory_bytes,omitempty"`
+	// What a ledger's replica will need for its deferred obligations once they are due.
+	DeferredMemoryBytes int64 `protobuf:"varint,3,opt,name=deferred_memory_bytes,json=deferredMemoryBytes" json:"deferred_memory_bytes,omitempty"`
+	// What they will need in each finder.
+	DeferredFinderBytes int64 `protobuf:"varint,4,opt,name=deferred_finder_bytes,json=deferredFinderBytes" json:"deferred_finder_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ShortageReport) Reset() {
+	*x = ShortageReport{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShortageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShortageReport) ProtoMessage() {}
+
+func (x *ShortageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShortageReport.ProtoReflect.Descriptor instead.
+func (*ShortageReport) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShortageReport) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *ShortageReport) GetSpareMemoryBytes() int64 {
+	if x != nil && x.SpareMemoryBytes != nil {
+		return *x.SpareMemoryBytes
+	}
+	return 0
+}
+
+func (x *ShortageReport) GetDeferredMemoryBytes() int64 {
+	if x != nil {
+		return x.DeferredMemoryBytes
+	}
+	return 0
+}
+
+func (x *ShortageReport) GetDeferredFinderBytes() int64 {
+	if x != nil {
+		return x.DeferredFinderBytes
+	}
+	return 0
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +139,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[0]
+	mi := &file_cervane_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +151,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[0]
+	mi := &file_cervane_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +164,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type StopNodeRequest struct {
@@ -67,7 +175,7 @@ type StopNodeRequest struct {
 
 func (x *StopNodeRequest) Reset() {
 	*x = StopNodeRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[1]
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +187,7 @@ func (x *StopNodeRequest) String() string {
 func (*StopNodeRequest) ProtoMessage() {}
 
 func (x *StopNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[1]
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +200,7 @@ func (x *StopNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopNodeRequest.ProtoReflect.Descriptor instead.
 func (*StopNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 type StopNodeResponse struct {
@@ -103,7 +211,7 @@ type StopNodeResponse struct {
 
 func (x *StopNodeResponse) Reset() {
 	*x = StopNodeResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[2]
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +223,7 @@ func (x *StopNodeResponse) String() string {
 func (*StopNodeResponse) ProtoMessage() {}
 
 func (x *StopNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[2]
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +236,7 @@ func (x *StopNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopNodeResponse.ProtoReflect.Descriptor instead.
 func (*StopNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type BootstrapRequest struct {
@@ -141,7 +249,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +261,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +274,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BootstrapRequest) GetFirstIndex() uint64 {
@@ -184,7 +292,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +304,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +317,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ProposeSettingsRequest struct {
@@ -223,7 +331,7 @@ type ProposeSettingsRequest struct {
 
 func (x *ProposeSettingsRequest) Reset() {
 	*x = ProposeSettingsRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +343,7 @@ func (x *ProposeSettingsRequest) String() string {
 func (*ProposeSettingsRequest) ProtoMessage() {}
 
 func (x *ProposeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +356,7 @@ func (x *ProposeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ProposeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposeSettingsRequest) GetRevision() uint64 {
@@ -273,7 +381,7 @@ type ProposeSettingsResponse struct {
 
 func (x *ProposeSettingsResponse) Reset() {
 	*x = ProposeSettingsResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +393,7 @@ func (x *ProposeSettingsResponse) String() string {
 func (*ProposeSettingsResponse) ProtoMessage() {}
 
 func (x *ProposeSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +406,7 @@ func (x *ProposeSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ProposeSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type RaiseVersionRequest struct {
@@ -309,7 +417,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +429,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +442,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type RaiseVersionResponse struct {
@@ -345,7 +453,7 @@ type RaiseVersionResponse struct {
 
 func (x *RaiseVersionResponse) Reset() {
 	*x = RaiseVersionResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +465,7 @@ func (x *RaiseVersionResponse) String() string {
 func (*RaiseVersionResponse) ProtoMessage() {}
 
 func (x *RaiseVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +478,7 @@ func (x *RaiseVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionResponse.ProtoReflect.Descriptor instead.
 func (*RaiseVersionResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type NodeStatus struct {
@@ -417,7 +525,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +537,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +550,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -620,7 +728,7 @@ type StageLoad struct {
 
 func (x *StageLoad) Reset() {
 	*x = StageLoad{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +740,7 @@ func (x *StageLoad) String() string {
 func (*StageLoad) ProtoMessage() {}
 
 func (x *StageLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +753,7 @@ func (x *StageLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageLoad.ProtoReflect.Descriptor instead.
 func (*StageLoad) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageLoad) GetName() string {
@@ -704,7 +812,7 @@ type FaultState struct {
 
 func (x *FaultState) Reset() {
 	*x = FaultState{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +824,7 @@ func (x *FaultState) String() string {
 func (*FaultState) ProtoMessage() {}
 
 func (x *FaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +837,7 @@ func (x *FaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultState.ProtoReflect.Descriptor instead.
 func (*FaultState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FaultState) GetLinkBlocks() []*LinkBlock {
@@ -807,7 +915,7 @@ type LinkBlock struct {
 
 func (x *LinkBlock) Reset() {
 	*x = LinkBlock{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +927,7 @@ func (x *LinkBlock) String() string {
 func (*LinkBlock) ProtoMessage() {}
 
 func (x *LinkBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +940,7 @@ func (x *LinkBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkBlock.ProtoReflect.Descriptor instead.
 func (*LinkBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkBlock) GetInbound() bool {
@@ -864,7 +972,7 @@ type SetFaultStateResponse struct {
 
 func (x *SetFaultStateResponse) Reset() {
 	*x = SetFaultStateResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +984,7 @@ func (x *SetFaultStateResponse) String() string {
 func (*SetFaultStateResponse) ProtoMessage() {}
 
 func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +997,7 @@ func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultStateResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // StartFaultRequest has the fields of an element of faults.json.
@@ -909,7 +1017,7 @@ type StartFaultRequest struct {
 
 func (x *StartFaultRequest) Reset() {
 	*x = StartFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1029,7 @@ func (x *StartFaultRequest) String() string {
 func (*StartFaultRequest) ProtoMessage() {}
 
 func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1042,7 @@ func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultRequest.ProtoReflect.Descriptor instead.
 func (*StartFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StartFaultRequest) GetAction() string {
@@ -990,7 +1098,7 @@ type StartFaultResponse struct {
 
 func (x *StartFaultResponse) Reset() {
 	*x = StartFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[15]
+	mi := &file_cervane_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1110,7 @@ func (x *StartFaultResponse) String() string {
 func (*StartFaultResponse) ProtoMessage() {}
 
 func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[15]
+	mi := &file_cervane_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1123,7 @@ func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultResponse.ProtoReflect.Descriptor instead.
 func (*StartFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartFaultResponse) GetFaultId() uint64 {
@@ -1041,7 +1149,7 @@ type EndFaultRequest struct {
 
 func (x *EndFaultRequest) Reset() {
 	*x = EndFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[16]
+	mi := &file_cervane_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1161,7 @@ func (x *EndFaultRequest) String() string {
 func (*EndFaultRequest) ProtoMessage() {}
 
 func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[16]
+	mi := &file_cervane_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1174,7 @@ func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultRequest.ProtoReflect.Descriptor instead.
 func (*EndFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndFaultRequest) GetFaultId() uint64 {
@@ -1084,7 +1192,7 @@ type EndFaultResponse struct {
 
 func (x *EndFaultResponse) Reset() {
 	*x = EndFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[17]
+	mi := &file_cervane_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1204,7 @@ func (x *EndFaultResponse) String() string {
 func (*EndFaultResponse) ProtoMessage() {}
 
 func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[17]
+	mi := &file_cervane_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1217,7 @@ func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultResponse.ProtoReflect.Descriptor instead.
 func (*EndFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 var File_cervane_v1_admin_proto protoreflect.FileDescriptor
@@ -1118,6 +1226,12 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/admin.proto\x12\n" +
 	"cervane.v1\x1a\x18cervane/v1/replica.proto\x1a\x16cervane/v1/types.proto\"\x16\n" +
+	"\x14WatchShortageRequest\"\xcb\x01\n" +
+	"\x0eShortageReport\x12\x1c\n" +
+	"\tresources\x18\x01 \x03(\tR\tresources\x123\n" +
+	"\x12spare_memory_bytes\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\x10spareMemoryBytes\x122\n" +
+	"\x15deferred_memory_bytes\x18\x03 \x01(\x03R\x13deferredMemoryBytes\x122\n" +
+	"\x15deferred_finder_bytes\x18\x04 \x01(\x03R\x13deferredFinderBytes\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x11\n" +
 	"\x0fStopNodeRequest\"\x12\n" +
 	"\x10StopNodeResponse\"3\n" +
@@ -1203,7 +1317,9 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse\x12H\n" +
 	"\tBootstrap\x12\x1c.cervane.v1.BootstrapRequest\x1a\x1d.cervane.v1.BootstrapResponse\x12Z\n" +
 	"\x0fProposeSettings\x12\".cervane.v1.ProposeSettingsRequest\x1a#.cervane.v1.ProposeSettingsResponse\x12Q\n" +
-	"\fRaiseVersion\x12\x1f.cervane.v1.RaiseVersionRequest\x1a .cervane.v1.RaiseVersionResponse2Z\n" +
+	"\fRaiseVersion\x12\x1f.cervane.v1.RaiseVersionRequest\x1a .cervane.v1.RaiseVersionResponse2b\n" +
+	"\x0fShortageService\x12O\n" +
+	"\rWatchShortage\x12 .cervane.v1.WatchShortageRequest\x1a\x1a.cervane.v1.ShortageReport0\x012Z\n" +
 	"\fFaultService\x12J\n" +
 	"\rSetFaultState\x12\x16.cervane.v1.FaultState\x1a!.cervane.v1.SetFaultStateResponse2\xa7\x01\n" +
 	"\x11SupervisorService\x12K\n" +
@@ -1227,52 +1343,56 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cervane_v1_admin_proto_goTypes = []any{
-	(*GetNodeStatusRequest)(nil),    // 0: cervane.v1.GetNodeStatusRequest
-	(*StopNodeRequest)(nil),         // 1: cervane.v1.StopNodeRequest
-	(*StopNodeResponse)(nil),        // 2: cervane.v1.StopNodeResponse
-	(*BootstrapRequest)(nil),        // 3: cervane.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),       // 4: cervane.v1.BootstrapResponse
-	(*ProposeSettingsRequest)(nil),  // 5: cervane.v1.ProposeSettingsRequest
-	(*ProposeSettingsResponse)(nil), // 6: cervane.v1.ProposeSettingsResponse
-	(*RaiseVersionRequest)(nil),     // 7: cervane.v1.RaiseVersionRequest
-	(*RaiseVersionResponse)(nil),    // 8: cervane.v1.RaiseVersionResponse
-	(*NodeStatus)(nil),              // 9: cervane.v1.NodeStatus
-	(*StageLoad)(nil),               // 10: cervane.v1.StageLoad
-	(*FaultState)(nil),              // 11: cervane.v1.FaultState
-	(*LinkBlock)(nil),               // 12: cervane.v1.LinkBlock
-	(*SetFaultStateResponse)(nil),   // 13: cervane.v1.SetFaultStateResponse
-	(*StartFaultRequest)(nil),       // 14: cervane.v1.StartFaultRequest
-	(*StartFaultResponse)(nil),      // 15: cervane.v1.StartFaultResponse
-	(*EndFaultRequest)(nil),         // 16: cervane.v1.EndFaultRequest
-	(*EndFaultResponse)(nil),        // 17: cervane.v1.EndFaultResponse
-	(*AcceptedLoss)(nil),            // 18: cervane.v1.AcceptedLoss
-	(*ArchiveStatus)(nil),           // 19: cervane.v1.ArchiveStatus
+	(*WatchShortageRequest)(nil),    // 0: cervane.v1.WatchShortageRequest
+	(*ShortageReport)(nil),          // 1: cervane.v1.ShortageReport
+	(*GetNodeStatusRequest)(nil),    // 2: cervane.v1.GetNodeStatusRequest
+	(*StopNodeRequest)(nil),         // 3: cervane.v1.StopNodeRequest
+	(*StopNodeResponse)(nil),        // 4: cervane.v1.StopNodeResponse
+	(*BootstrapRequest)(nil),        // 5: cervane.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),       // 6: cervane.v1.BootstrapResponse
+	(*ProposeSettingsRequest)(nil),  // 7: cervane.v1.ProposeSettingsRequest
+	(*ProposeSettingsResponse)(nil), // 8: cervane.v1.ProposeSettingsResponse
+	(*RaiseVersionRequest)(nil),     // 9: cervane.v1.RaiseVersionRequest
+	(*RaiseVersionResponse)(nil),    // 10: cervane.v1.RaiseVersionResponse
+	(*NodeStatus)(nil),              // 11: cervane.v1.NodeStatus
+	(*StageLoad)(nil),               // 12: cervane.v1.StageLoad
+	(*FaultState)(nil),              // 13: cervane.v1.FaultState
+	(*LinkBlock)(nil),               // 14: cervane.v1.LinkBlock
+	(*SetFaultStateResponse)(nil),   // 15: cervane.v1.SetFaultStateResponse
+	(*StartFaultRequest)(nil),       // 16: cervane.v1.StartFaultRequest
+	(*StartFaultResponse)(nil),      // 17: cervane.v1.StartFaultResponse
+	(*EndFaultRequest)(nil),         // 18: cervane.v1.EndFaultRequest
+	(*EndFaultResponse)(nil),        // 19: cervane.v1.EndFaultResponse
+	(*AcceptedLoss)(nil),            // 20: cervane.v1.AcceptedLoss
+	(*ArchiveStatus)(nil),           // 21: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	18, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	19, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	10, // 2: cervane.v1.NodeStatus.stages:type_name -> cervane.v1.StageLoad
-	12, // 3: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
-	0,  // 4: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
-	1,  // 5: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	3,  // 6: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
-	5,  // 7: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	7,  // 8: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	11, // 9: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	14, // 10: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	16, // 11: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	9,  // 12: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 13: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 14: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
-	6,  // 15: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	8,  // 16: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	13, // 17: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	15, // 18: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	17, // 19: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
+	20, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	21, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	12, // 2: cervane.v1.NodeStatus.stages:type_name -> cervane.v1.StageLoad
+	14, // 3: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	2,  // 4: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
+	3,  // 5: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
+	5,  // 6: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
+	7,  // 7: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	9,  // 8: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	0,  // 9: cervane.v1.ShortageService.WatchShortage:input_type -> cervane.v1.WatchShortageRequest
+	13, // 10: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	16, // 11: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	18, // 12: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	11, // 13: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	4,  // 14: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	6,  // 15: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
+	8,  // 16: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	10, // 17: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	1,  // 18: cervane.v1.ShortageService.WatchShortage:output_type -> cervane.v1.ShortageReport
+	15, // 19: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	17, // 20: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	19, // 21: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1291,9 +1411,9 @@ func file_cervane_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_cervane_v1_admin_proto_goTypes,
 		DependencyIndexes: file_cervane_v1_admin_proto_depIdxs,

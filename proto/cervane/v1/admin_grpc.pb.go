@@ -287,6 +287,117 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	ShortageService_WatchShortage_FullMethodName = "/cervane.v1.ShortageService/WatchShortage"
+)
+
+// ShortageServiceClient is the client API for ShortageService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// ShortageService is served by every node but the gateways, which are its clients.
+type ShortageServiceClient interface {
+	// WatchShortage sends the node's report at once, and after each change.
+	WatchShortage(ctx context.Context, in *WatchShortageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShortageReport], error)
+}
+
+type shortageServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewShortageServiceClient(cc grpc.ClientConnInterface) ShortageServiceClient {
+	return &shortageServiceClient{cc}
+}
+
+func (c *shortageServiceClient) WatchShortage(ctx context.Context, in *WatchShortageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShortageReport], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ShortageService_ServiceDesc.Streams[0], ShortageService_WatchShortage_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchShortageRequest, ShortageReport]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShortageService_WatchShortageClient = grpc.ServerStreamingClient[ShortageReport]
+
+// ShortageServiceServer is the server API for ShortageService service.
+// All implementations must embed UnimplementedShortageServiceServer
+// for forward compatibility.
+//
+// ShortageService is served by every node but the gateways, which are its clients.
+type ShortageServiceServer interface {
+	// WatchShortage sends the node's report at once, and after each change.
+	WatchShortage(*WatchShortageRequest, grpc.ServerStreamingServer[ShortageReport]) error
+	mustEmbedUnimplementedShortageServiceServer()
+}
+
+// UnimplementedShortageServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedShortageServiceServer struct{}
+
+func (UnimplementedShortageServiceServer) WatchShortage(*WatchShortageRequest, grpc.ServerStreamingServer[ShortageReport]) error {
+	return status.Error(codes.Unimplemented, "method WatchShortage not implemented")
+}
+func (UnimplementedShortageServiceServer) mustEmbedUnimplementedShortageServiceServer() {}
+func (UnimplementedShortageServiceServer) testEmbeddedByValue()                         {}
+
+// UnsafeShortageServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ShortageServiceServer will
+// result in compilation errors.
+type UnsafeShortageServiceServer interface {
+	mustEmbedUnimplementedShortageServiceServer()
+}
+
+func RegisterShortageServiceServer(s grpc.ServiceRegistrar, srv ShortageServiceServer) {
+	// If the following call panics, it indicates UnimplementedShortageServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&ShortageService_ServiceDesc, srv)
+}
+
+func _ShortageService_WatchShortage_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchShortageRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ShortageServiceServer).WatchShortage(m, &grpc.GenericServerStream[WatchShortageRequest, ShortageReport]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShortageService_WatchShortageServer = grpc.ServerStreamingServer[ShortageReport]
+
+// ShortageService_ServiceDesc is the grpc.ServiceDesc for ShortageService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var ShortageService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "cervane.v1.ShortageService",
+	HandlerType: (*ShortageServiceServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchShortage",
+			Handler:       _ShortageService_WatchShortage_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "cervane/v1/admin.proto",
+}
+
+const (
 	FaultService_SetFaultState_FullMethodName = "/cervane.v1.FaultService/SetFaultState"
 )
 
