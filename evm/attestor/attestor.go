@@ -64,7 +64,12 @@ func (a *Attestor) takeStep(ctx context.Context) error {
 	if backing.Vault.Id != a.Adapter.DescribeVault().Id {
 		return fmt.Errorf("%w: vault=%s", ErrOtherVault, backing.Vault.Id)
 	}
-	if err = a.reportEvents(ctx, backing); isPermanent(err) {
+	events, err := a.readEvents(ctx, backing)
+	if err == nil {
+		err = a.reportEvents(ctx, backing, events)
+	}
+	// An unread event may start another cluster's incarnation, which this ledger's start would fence.
+	if isPermanent(err) || backing.RequiresUnusedVault && (err != nil || len(events) == swap.MaxAttestedEvents) {
 		return err
 	}
 	if !backing.IsIncarnationStarted {
@@ -73,23 +78,30 @@ func (a *Attestor) takeStep(ctx context.Context) error {
 	return errors.Join(err, a.signPayouts(ctx, backing.IncarnationId))
 }
 
-func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing) error {
-	// Two reports must be equal, so each attestor shortens its own to the shortest of the others.
+// getReportLimit returns the length of the others' shortest report, because two reports must be equal.
+func (a *Attestor) getReportLimit(backing *pb.Backing) int {
 	limit := uint64(swap.MaxAttestedEvents)
 	for _, report := range backing.Attestations {
 		if report.Attestor != a.Name {
 			limit = min(limit, report.LastSequence-backing.LastEvent.GetSequence())
 		}
 	}
-	scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
+	return int(limit)
+}
+
+func (a *Attestor) readEvents(ctx context.Context, backing *pb.Backing) ([]*pb.ChainEvent, error) {
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	events, err := a.Adapter.ReadEvents(scanCtx, backing.LastEvent, int(limit))
-	if err != nil || len(events) == 0 {
-		return err
+	return a.Adapter.ReadEvents(ctx, backing.LastEvent, a.getReportLimit(backing))
+}
+
+func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing, events []*pb.ChainEvent) error {
+	if len(events) == 0 {
+		return nil
 	}
 	// The ledger returns a deposit for an unknown name only once it sees that no earlier incarnation had that member.
 	hasOnlyDeposits := !slices.ContainsFunc(events, func(event *pb.ChainEvent) bool { return event.Deposit == 0 })
-	if backing.LastEvent == nil && hasOnlyDeposits && len(events) < int(limit) {
+	if backing.LastEvent == nil && hasOnlyDeposits && len(events) < a.getReportLimit(backing) {
 		return nil
 	}
 	digest := pb.ExtendChainDigest(backing.EventsSha256, events)
@@ -98,7 +110,7 @@ func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing) error 
 	}) {
 		return nil
 	}
-	_, err = a.API.AttestEvents(ctx, &pb.AttestEventsRequest{Ledger: a.Ledger, Events: events})
+	_, err := a.API.AttestEvents(ctx, &pb.AttestEventsRequest{Ledger: a.Ledger, Events: events})
 	return err
 }
 

@@ -40,9 +40,17 @@ func startUnboundFixture(t *testing.T, overrides ...string) *fixture {
 }
 
 func (f *fixture) bindVault(ledger uint32) error {
-	vault := f.chain.Vault.DescribeVault()
-	vault.Attestors, vault.MinPayout = attestorNames, 1
-	return apitest.GetError(f.Operator.BindVault(f.t.Context(), &pb.BindVaultRequest{Ledger: ledger, Vault: vault, RequestId: "bind"}))
+	return f.sendBinding(&pb.BindVaultRequest{Ledger: ledger, RequestId: "bind"})
+}
+
+func (f *fixture) takeVaultOver() error {
+	return f.sendBinding(&pb.BindVaultRequest{Ledger: 1, RequestId: "takeover", IsTakeover: true})
+}
+
+func (f *fixture) sendBinding(request *pb.BindVaultRequest) error {
+	request.Vault = f.chain.Vault.DescribeVault()
+	request.Vault.Attestors, request.Vault.MinPayout = attestorNames, 1
+	return apitest.GetError(f.Operator.BindVault(f.t.Context(), request))
 }
 
 func (f *fixture) issueToken(index int) string {

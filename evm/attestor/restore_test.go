@@ -82,6 +82,9 @@ func TestRestoredLedgerPaysNothingTwice(t *testing.T) {
 			api := f.NewClientWithoutRetries(t)
 			f.Operator, api = api, f.Operator
 			clustertest.WaitUntil(t, func() error { return f.bindVault(1) })
+			if testCase.isResumedFirst {
+				require.NoError(t, f.takeVaultOver())
+			}
 
 			// One step of each attestor applies the first report, which has the deposits without the payouts.
 			require.NoError(t, errors.Join(runStep(t, f.newAttestor(0)), runStep(t, f.newAttestor(1)), f.checkBalance("alice", 100)))
@@ -108,4 +111,28 @@ func TestRestoredLedgerPaysNothingTwice(t *testing.T) {
 			f.RequireAudit(t)
 		})
 	}
+}
+
+func TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst(t *testing.T) {
+	t.Parallel()
+	first := startFixture(t, apitest.SingleProcessGroups...)
+	second := &fixture{t: t, chain: first.chain, Fixture: apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...)}
+	second.AddMembers(t, "alice")
+	require.NoError(t, second.bindVault(1))
+	first.chain.SendDeposit("alice", 100)
+	stopFirst, stopSecond := first.startAttestor(0), first.startAttestor(1)
+	first.mineUntil(func() error { return errors.Join(first.checkBalance("alice", 100), first.checkDrained()) })
+	stopFirst()
+	stopSecond()
+
+	for index := range 2 {
+		apitest.ExpectError(t, runStep(t, second.newAttestor(index)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "backs another cluster's ledger")
+		first.chain.MineBlock()
+	}
+	require.NoError(t, errors.Join(second.checkBalance("alice", 0), first.checkDrained()))
+
+	require.NoError(t, second.takeVaultOver())
+	second.startAttestor(0)
+	second.startAttestor(1)
+	second.mineUntil(func() error { return errors.Join(second.checkBalance("alice", 100), second.checkDrained()) })
 }

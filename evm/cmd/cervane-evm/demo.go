@@ -113,7 +113,7 @@ func (d *demo) startCluster(executable, directory string) (err error) {
 
 func (d *demo) startAttestors() error {
 	names := []string{"attestor-1", "attestor-2", "attestor-3"}
-	if err := d.bindVault(d.chain.Vault, names); err != nil {
+	if err := d.bindVault(d.chain.Vault, names, false); err != nil {
 		return err
 	}
 	for index, name := range names {

@@ -97,7 +97,7 @@ func newBindCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err := s.bindVault(vault, splitList(*nameList)); err != nil {
+			if err := s.bindVault(vault, splitList(*nameList), isTakeover); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Ledger %d is backed by %s.\n", s.ledger.Ledger, vault.DescribeVault().Id)
@@ -127,7 +127,7 @@ func (s *session) checkVaultUnused(vault *ethereum.Vault) error {
 		vault.Address, incarnationID)
 }
 
-func (s *session) bindVault(vault *ethereum.Vault, attestors []string) error {
+func (s *session) bindVault(vault *ethereum.Vault, attestors []string, isTakeover bool) error {
 	scale, scaleError := ethereum.ReadScale(s.ctx, vault.Token, s.ledger.DecimalPlaces)
 	minDeposit, err := ethereum.CallMethod[uint64](vault.Contract, &bind.CallOpts{Context: s.ctx}, "MIN_DEPOSIT")
 	if err := cmp.Or(scaleError, err); err != nil {
@@ -139,12 +139,11 @@ func (s *session) bindVault(vault *ethereum.Vault, attestors []string) error {
 	request, description := &pb.GetBackingRequest{Ledger: s.ledger.Ledger}, vault.DescribeVault()
 	description.Attestors, description.MinPayout = attestors, int64(minDeposit)
 	// An approved binding needs no second approval.
-	if backing, _ := s.api.GetBacking(s.ctx, request); !proto.Equal(backing.GetVault(), description) {
-		if _, err := s.api.BindVault(s.ctx, &pb.BindVaultRequest{Ledger: request.Ledger, Vault: description, RequestId: rand.Text()}); err != nil {
-			return err
-		}
+	if backing, _ := s.api.GetBacking(s.ctx, request); proto.Equal(backing.GetVault(), description) && (!isTakeover || !backing.RequiresUnusedVault) {
+		return nil
 	}
-	return nil
+	_, err = s.api.BindVault(s.ctx, &pb.BindVaultRequest{Ledger: request.Ledger, Vault: description, RequestId: rand.Text(), IsTakeover: isTakeover})
+	return err
 }
 
 func newDepositCommand() *cobra.Command {

@@ -342,6 +342,8 @@ const (
 	VersionWithdrawalAddresses = 8
 	// VersionVaultFences: a ledger applies pb.LedgerCommand.fence_vault.
 	VersionVaultFences = 8
+	// VersionVaultTakeovers: a new binding applies no events of a vault that has served another cluster, unless it is a takeover.
+	VersionVaultTakeovers = 8
 )
 
 // Outcomes and events.

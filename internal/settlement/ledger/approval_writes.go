@@ -152,6 +152,9 @@ func (l *Ledger) describeWrite(command *pb.LedgerCommand) (approval *pb.Approval
 			Kind: pb.ActionKind_ACTION_KIND_BIND_VAULT, WriteId: requestID,
 			Details: fmt.Sprintf("%s attestors=%.128q", swap.DescribeVaultID(vault.GetId()), strings.Join(vault.GetAttestors(), ",")),
 		}
+		if kind.BindVault.IsTakeover {
+			approval.Details += " takeover=true"
+		}
 	case *pb.LedgerCommand_SetApprovalThreshold:
 		change := kind.SetApprovalThreshold
 		approval = &pb.Approval{Kind: pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, Amount: change.Amount, WriteId: requestID}

@@ -54,11 +54,16 @@ func (l *Ledger) checkVaultFence(command *pb.LedgerCommand) *pb.LedgerResult {
 }
 
 // bindVault is final.
-func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
+func (l *Ledger) bindVault(command *pb.BindVaultRequest) *pb.LedgerResult {
+	vault := command.Vault
 	if err := cmp.Or(validateVault(vault), l.validateVaultTexts(vault)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	switch {
+	case proto.Equal(l.backing.GetVault(), vault) && command.IsTakeover && l.backing.RequiresUnusedVault:
+		l.backing = proto.CloneOf(l.backing)
+		l.backing.RequiresUnusedVault = false
+		return &pb.LedgerResult{}
 	case proto.Equal(l.backing.GetVault(), vault):
 		return &pb.LedgerResult{Duplicate: true}
 	case l.backing != nil:
@@ -69,6 +74,8 @@ func (l *Ledger) bindVault(vault *pb.Vault) *pb.LedgerResult {
 	}
 	l.backing = &pb.Backing{Vault: vault}
 	l.replaceIncarnation(l.timeMS)
+	// A ledger that is suspended after a restore or an accepted loss may have lost its own binding.
+	l.backing.RequiresUnusedVault = l.version >= machine.VersionVaultTakeovers && !command.IsTakeover && !l.paymentsSuspended && !l.awaitsCompletion
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_VaultId{VaultId: vault.Id}})
 	return &pb.LedgerResult{}
 }
@@ -132,6 +139,9 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	}
 	if command.Events[0].Sequence != l.backing.LastEvent.GetSequence()+1 {
 		return accepted
+	}
+	if rejection := l.checkVaultUnused(command.Events); rejection != nil {
+		return rejection
 	}
 	lastEvent, next := command.Events[len(command.Events)-1], proto.CloneOf(l.backing)
 	report := &pb.Attestation{

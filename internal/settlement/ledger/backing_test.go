@@ -389,6 +389,9 @@ func TestUnknownNamesDepositBeforeTheFirstIncarnationIsReturned(t *testing.T) {
 	}{{version: version - 1}, {version: version, expectedReturn: 7}, {version: version, hasLostIncarnation: true}} {
 		f := newFixture(t)
 		f.version = testCase.version
+		if testCase.hasLostIncarnation {
+			f.applyLossEntry(lossEntries["restore"])
+		}
 		f.asOperator("olga").bindVault("vault", codeSuccess)
 		events := []*pb.ChainEvent{{Participant: unknownName, Deposit: 7}, {IncarnationId: f.readBacking(0).Backing.IncarnationId}}
 		if testCase.hasLostIncarnation {
@@ -404,6 +407,18 @@ func TestUnknownNamesDepositBeforeTheFirstIncarnationIsReturned(t *testing.T) {
 		if backing := f.readBacking(0).Backing; backing.OrderedTotal != testCase.expectedReturn || backing.DepositedTotal != 7 {
 			t.Errorf("%+v: backing={%v}", testCase, backing)
 		}
+	}
+}
+
+func TestNewBindingRefusesTheEventsOfAnotherClustersVault(t *testing.T) {
+	t.Parallel()
+	const version = machine.VersionVaultTakeovers
+	for version, expected := range map[uint8]pb.ErrorCode{version - 1: codeSuccess, version: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED} {
+		f := newFixture(t)
+		f.version = version
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		f.restartLedger()
+		f.asMember("a").attestEvent(&pb.ChainEvent{Sequence: 1, IncarnationId: 2}, expected)
 	}
 }
 
@@ -436,6 +451,24 @@ func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
 		err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
 	}
 	knownissue.ExpectFailure(t, "expected the return", err)
+}
+
+// The chain has only an address's total, so it does not show whether a payment was a return or a withdrawal.
+func TestKnownIssueLostPayoutIsNoReturnOfAnInvalidDeposit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
+	f.applyLossEntry(lossEntries["restore"])
+	f.applyChainEvent(&pb.ChainEvent{Deposit: 7})
+	f.applyChainEvent(&pb.ChainEvent{PaidTotal: 5})
+	f.startIncarnation()
+	var err error
+	if backing := f.readBacking(0).Backing; len(backing.Overpayments) == 0 {
+		err = fmt.Errorf("backing={%v}, expected the overpayment of a lost withdrawal of 5", backing)
+	}
+	knownissue.ExpectFailure(t, "expected the overpayment", err)
 }
 
 func TestPaidWithdrawalPassesASuspensionOnlyDuringARecovery(t *testing.T) {

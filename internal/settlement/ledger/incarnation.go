@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,19 @@ func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
 	digest := sha256.Sum256(fmt.Append(nil, l.config.ID, l.cursor, entryTimeMS))
 	l.backing = proto.CloneOf(l.backing)
 	l.backing.IncarnationId, l.backing.IsIncarnationStarted = binary.BigEndian.Uint64(digest[:])|1, false
-	l.backing.ResumesAtStart = false
+	l.backing.ResumesAtStart, l.backing.RequiresUnusedVault = false, false
+}
+
+// checkVaultUnused refuses events which show that another cluster has started its incarnation first. Two clusters share
+// only the vault, so its order of events decides which of their bindings holds.
+func (l *Ledger) checkVaultUnused(events []*pb.ChainEvent) *pb.LedgerResult {
+	index := slices.IndexFunc(events, func(event *pb.ChainEvent) bool { return event.IncarnationId != 0 })
+	if !l.backing.RequiresUnusedVault || index < 0 || events[index].IncarnationId == l.backing.IncarnationId {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"vault=%q backs another cluster's ledger, with incarnation_id=%d; repeat the binding as a takeover only if that ledger is lost for good",
+		l.backing.Vault.Id, events[index].IncarnationId)
 }
 
 // updateVaultSuspension follows the vault's events, which alone fund the ledger, in the same command. It modifies l.backing.
@@ -101,7 +114,7 @@ func (l *Ledger) rejectUnpaidWithdrawal(command *pb.TransferCommand) *pb.LedgerR
 // incarnation another cluster has fenced needs a new one. That cluster may have moved money, so an operator must resume it.
 func (l *Ledger) observeIncarnation(id uint64) {
 	isFenced := l.backing.IsIncarnationStarted && id != l.backing.IncarnationId
-	l.backing.IsIncarnationStarted = id == l.backing.IncarnationId
+	l.backing.IsIncarnationStarted, l.backing.RequiresUnusedVault = id == l.backing.IncarnationId, false
 	if isFenced && l.version >= machine.VersionFencedIncarnations {
 		l.replaceIncarnation(l.timeMS)
 		l.suspendPayments()

@@ -326,7 +326,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_DecideApproval:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
 	case *pb.LedgerCommand_BindVault:
-		return l.applyOnce(command, func() *pb.LedgerResult { return l.bindVault(kind.BindVault.Vault) })
+		return l.applyOnce(command, func() *pb.LedgerResult { return l.bindVault(kind.BindVault) })
 	case *pb.LedgerCommand_FenceVault:
 		return l.fenceVault(kind.FenceVault)
 	case *pb.LedgerCommand_Attest:

@@ -16,6 +16,15 @@ A claim on ledger 1 was rejected: that of a failed call would bar the vault, and
 
 **Tests.** `TestVaultWhoseBindingIsPendingBacksNoOtherLedger`, `TestSimultaneousBindingsOfOneVaultBackOneLedger`.
 
-## Still open
+## Two clusters
 
-Two clusters share only the contract, which learns of a cluster from its attestors. Until they have run, both can bind the vault: `TestKnownIssueVaultBacksOnlyOneCluster`.
+Two clusters share only the contract, which learns of a cluster from its attestors. Until they had run, both could bind the vault. The second then took the first one's incarnation for a lost one of its own,
+credited every deposit, and resumed by itself.
+
+No check at the binding can see the other cluster, so the vault's order of events decides. A binding that is no takeover, and follows no restore or accepted loss, refuses a report in which another incarnation starts
+before its own. The attestors exit on that error, and vote for such a ledger only after they have read every final event. `bind --take-over` lifts the refusal.
+A compare-and-swap in the contract was rejected: it would not cover deployed vaults.
+
+**Cost.** If both start within the chain's finality delay, the second fences the first once, and the first needs `ledger resume`. A direct call of `BindVault` for a used vault needs `is_takeover`.
+
+**Tests.** `TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst`, `TestNewBindingRefusesTheEventsOfAnotherClustersVault`. They replace an expected failure that asked the second `BindVault` itself to fail.

@@ -119,7 +119,9 @@ type BindVaultRequest struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Vault  *Vault                 `protobuf:"bytes,2,opt,name=vault,proto3" json:"vault,omitempty"`
 	// As in DecideWithdrawalRequest.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The vault may have backed another cluster, which must never run again. This also applies to an existing binding of the vault.
+	IsTakeover    bool `protobuf:"varint,4,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *BindVaultRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *BindVaultRequest) GetIsTakeover() bool {
+	if x != nil {
+		return x.IsTakeover
+	}
+	return false
+}
+
 // Backing is what a ledger knows of its vault.
 type Backing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -202,8 +211,11 @@ type Backing struct {
 	ResumesAtStart bool `protobuf:"varint,12,opt,name=resumes_at_start,json=resumesAtStart,proto3" json:"resumes_at_start,omitempty"`
 	// The number of addresses whose first payout was the return of a deposit, from state-machine version 8 on.
 	ReturnAddressCount uint64 `protobuf:"varint,13,opt,name=return_address_count,json=returnAddressCount,proto3" json:"return_address_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The binding was no takeover, and followed no restore or accepted loss. So until incarnation_id has started, the ledger refuses
+	// every report in which another incarnation starts.
+	RequiresUnusedVault bool `protobuf:"varint,14,opt,name=requires_unused_vault,json=requiresUnusedVault,proto3" json:"requires_unused_vault,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Backing) Reset() {
@@ -325,6 +337,13 @@ func (x *Backing) GetReturnAddressCount() uint64 {
 		return x.ReturnAddressCount
 	}
 	return 0
+}
+
+func (x *Backing) GetRequiresUnusedVault() bool {
+	if x != nil {
+		return x.RequiresUnusedVault
+	}
+	return false
 }
 
 // Attestation is one attestor's report of the events after Backing.last_event.
@@ -764,12 +783,14 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\x12excluded_addresses\x18\x04 \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
 	"min_payout\x18\x05 \x01(\x03R\tminPayout\x12,\n" +
-	"\x12has_eip55_checksum\x18\x06 \x01(\bR\x10hasEip55Checksum\"r\n" +
+	"\x12has_eip55_checksum\x18\x06 \x01(\bR\x10hasEip55Checksum\"\x93\x01\n" +
 	"\x10BindVaultRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xd6\x04\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1f\n" +
+	"\vis_takeover\x18\x04 \x01(\bR\n" +
+	"isTakeover\"\x8a\x05\n" +
 	"\aBacking\x12'\n" +
 	"\x05vault\x18\x01 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x125\n" +
 	"\n" +
@@ -786,7 +807,8 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	" \x01(\x04R\rincarnationId\x124\n" +
 	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\x12(\n" +
 	"\x10resumes_at_start\x18\f \x01(\bR\x0eresumesAtStart\x120\n" +
-	"\x14return_address_count\x18\r \x01(\x04R\x12returnAddressCount\"s\n" +
+	"\x14return_address_count\x18\r \x01(\x04R\x12returnAddressCount\x122\n" +
+	"\x15requires_unused_vault\x18\x0e \x01(\bR\x13requiresUnusedVault\"s\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +

@@ -32,6 +32,8 @@ func (s *Service) BindVault(ctx context.Context, request *pb.BindVaultRequest) (
 		return nil, err
 	}
 	command := &pb.BindVaultRequest{Vault: request.Vault, RequestId: request.RequestId}
+	// Before that version, every binding is a takeover.
+	command.IsTakeover = request.IsTakeover && checkedCursor != nil
 	return s.newWritePlan(ctx).executeVaultCommand(ctx, request.Ledger,
 		&pb.LedgerCommand{Kind: &pb.LedgerCommand_BindVault{BindVault: command}, VaultCheckedCursor: checkedCursor})
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // interleavingSession calls beforeWrite after a call's checks, and before its write.
@@ -78,15 +77,4 @@ func TestSimultaneousBindingsOfOneVaultBackOneLedger(t *testing.T) {
 	}
 	apitest.ExpectError(t, bindVault(1, func() {}), apierror.InvalidArgument, "already backs ledger=2")
 	require.NoError(t, bindVault(2, func() {}))
-}
-
-// See journal/bugs/guards/vault-bound-twice.md.
-func TestKnownIssueVaultBacksOnlyOneCluster(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, startBindableCluster(t)(1, func() {}))
-	var err error
-	if startBindableCluster(t)(1, func() {}) == nil {
-		err = errors.New("the vault backs both clusters")
-	}
-	knownissue.ExpectFailure(t, "backs both clusters", err)
 }
