@@ -195,10 +195,12 @@ func (*PutDayRecordResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetDayRecordRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	// Answer from the copy on the log archive's disk, if that is intact.
+	AllowsLocalCopy bool `protobuf:"varint,2,opt,name=allows_local_copy,json=allowsLocalCopy" json:"allows_local_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetDayRecordRequest) Reset() {
@@ -238,6 +240,13 @@ func (x *GetDayRecordRequest) GetName() string {
 	return ""
 }
 
+func (x *GetDayRecordRequest) GetAllowsLocalCopy() bool {
+	if x != nil {
+		return x.AllowsLocalCopy
+	}
+	return false
+}
+
 var File_cervane_v1_day_store_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_day_store_proto_rawDesc = "" +
@@ -250,9 +259,10 @@ const file_cervane_v1_day_store_proto_rawDesc = "" +
 	"\tDayRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"\x16\n" +
-	"\x14PutDayRecordResponse\")\n" +
+	"\x14PutDayRecordResponse\"U\n" +
 	"\x13GetDayRecordRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xf9\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
+	"\x11allows_local_copy\x18\x02 \x01(\bR\x0fallowsLocalCopy2\xf9\x01\n" +
 	"\x0fDayStoreService\x12U\n" +
 	"\x11GetDayStorePolicy\x12$.cervane.v1.GetDayStorePolicyRequest\x1a\x1a.cervane.v1.DayStorePolicy\x12G\n" +
 	"\fPutDayRecord\x12\x15.cervane.v1.DayRecord\x1a .cervane.v1.PutDayRecordResponse\x12F\n" +

@@ -35,7 +35,7 @@ const (
 type DayStoreServiceClient interface {
 	GetDayStorePolicy(ctx context.Context, in *GetDayStorePolicyRequest, opts ...grpc.CallOption) (*DayStorePolicy, error)
 	PutDayRecord(ctx context.Context, in *DayRecord, opts ...grpc.CallOption) (*PutDayRecordResponse, error)
-	// GetDayRecord reads the store itself, and fails with NOT_FOUND if that lacks the name.
+	// By default, GetDayRecord reads the store itself, and fails with NOT_FOUND if that lacks the name.
 	GetDayRecord(ctx context.Context, in *GetDayRecordRequest, opts ...grpc.CallOption) (*DayRecord, error)
 }
 
@@ -86,7 +86,7 @@ func (c *dayStoreServiceClient) GetDayRecord(ctx context.Context, in *GetDayReco
 type DayStoreServiceServer interface {
 	GetDayStorePolicy(context.Context, *GetDayStorePolicyRequest) (*DayStorePolicy, error)
 	PutDayRecord(context.Context, *DayRecord) (*PutDayRecordResponse, error)
-	// GetDayRecord reads the store itself, and fails with NOT_FOUND if that lacks the name.
+	// By default, GetDayRecord reads the store itself, and fails with NOT_FOUND if that lacks the name.
 	GetDayRecord(context.Context, *GetDayRecordRequest) (*DayRecord, error)
 	mustEmbedUnimplementedDayStoreServiceServer()
 }

@@ -1329,9 +1329,13 @@ type DayState struct {
 	// From version 7 on, on ledger 2, which leads no close without it.
 	CalendarCopy *CalendarCopy `protobuf:"bytes,31,opt,name=calendar_copy,json=calendarCopy,proto3" json:"calendar_copy,omitempty"`
 	// From version 8 on: the latest paying close that has begun, or was due to, before the next value date started.
-	AwaitedClose  *AwaitedClose `protobuf:"bytes,32,opt,name=awaited_close,json=awaitedClose,proto3" json:"awaited_close,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedClose *AwaitedClose `protobuf:"bytes,32,opt,name=awaited_close,json=awaitedClose,proto3" json:"awaited_close,omitempty"`
+	// From version 8 on, while the ledger awaits its lost legs: the other ledgers' days that it has yet to cut off, in
+	// date order, and the latest business date of a leg that it has completed meanwhile.
+	LostDays              []*LedgerDay `protobuf:"bytes,33,rep,name=lost_days,json=lostDays,proto3" json:"lost_days,omitempty"`
+	CompletedBusinessDate uint32       `protobuf:"varint,34,opt,name=completed_business_date,json=completedBusinessDate,proto3" json:"completed_business_date,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DayState) Reset() {
@@ -1467,6 +1471,20 @@ func (x *DayState) GetAwaitedClose() *AwaitedClose {
 		return x.AwaitedClose
 	}
 	return nil
+}
+
+func (x *DayState) GetLostDays() []*LedgerDay {
+	if x != nil {
+		return x.LostDays
+	}
+	return nil
+}
+
+func (x *DayState) GetCompletedBusinessDate() uint32 {
+	if x != nil {
+		return x.CompletedBusinessDate
+	}
+	return 0
 }
 
 // AwaitedClose delays the value dates after date until the cut-off of date, or until until_ms if its close has not begun.
@@ -1696,7 +1714,8 @@ func (x *CalendarCopy) GetConfirmedUntilMs() int64 {
 	return 0
 }
 
-// LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
+// LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence,
+// or in DayState.lost_days.
 type LaterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Date          uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
@@ -3335,7 +3354,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\xae\x06\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\x9a\a\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
@@ -3352,7 +3371,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\x04R\x12movedArchiveCursor\x12@\n" +
 	"\x0eclose_proposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\rcloseProposal\x12=\n" +
 	"\rcalendar_copy\x18\x1f \x01(\v2\x18.cervane.v1.CalendarCopyR\fcalendarCopy\x12=\n" +
-	"\rawaited_close\x18  \x01(\v2\x18.cervane.v1.AwaitedCloseR\fawaitedClose\"b\n" +
+	"\rawaited_close\x18  \x01(\v2\x18.cervane.v1.AwaitedCloseR\fawaitedClose\x122\n" +
+	"\tlost_days\x18! \x03(\v2\x15.cervane.v1.LedgerDayR\blostDays\x126\n" +
+	"\x17completed_business_date\x18\" \x01(\rR\x15completedBusinessDate\"b\n" +
 	"\fAwaitedClose\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12#\n" +
@@ -3588,38 +3609,39 @@ var file_cervane_v1_days_proto_depIdxs = []int32{
 	17, // 18: cervane.v1.DayState.close_proposal:type_name -> cervane.v1.CloseProposal
 	18, // 19: cervane.v1.DayState.calendar_copy:type_name -> cervane.v1.CalendarCopy
 	16, // 20: cervane.v1.DayState.awaited_close:type_name -> cervane.v1.AwaitedClose
-	33, // 21: cervane.v1.CloseProposal.actor:type_name -> cervane.v1.Actor
-	5,  // 22: cervane.v1.CalendarCopy.schedule:type_name -> cervane.v1.CloseSchedule
-	0,  // 23: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	22, // 24: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	33, // 25: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
-	21, // 26: cervane.v1.LedgerDay.drain:type_name -> cervane.v1.LegDrain
-	20, // 27: cervane.v1.LegDrain.cut_off:type_name -> cervane.v1.LedgerDay
-	14, // 28: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 29: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	14, // 30: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
-	20, // 31: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	25, // 32: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	26, // 33: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	22, // 34: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	27, // 35: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 36: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
-	28, // 37: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
-	22, // 38: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
-	18, // 39: cervane.v1.DayCommand.store_calendar_copy:type_name -> cervane.v1.CalendarCopy
-	10, // 40: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 41: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	30, // 42: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	14, // 43: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	20, // 44: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	15, // 45: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	17, // 46: cervane.v1.DayResult.proposal:type_name -> cervane.v1.CloseProposal
-	17, // 47: cervane.v1.ShardDayStatus.close_proposal:type_name -> cervane.v1.CloseProposal
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	20, // 21: cervane.v1.DayState.lost_days:type_name -> cervane.v1.LedgerDay
+	33, // 22: cervane.v1.CloseProposal.actor:type_name -> cervane.v1.Actor
+	5,  // 23: cervane.v1.CalendarCopy.schedule:type_name -> cervane.v1.CloseSchedule
+	0,  // 24: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	22, // 25: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	33, // 26: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	21, // 27: cervane.v1.LedgerDay.drain:type_name -> cervane.v1.LegDrain
+	20, // 28: cervane.v1.LegDrain.cut_off:type_name -> cervane.v1.LedgerDay
+	14, // 29: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 30: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	14, // 31: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
+	20, // 32: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	25, // 33: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	26, // 34: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	22, // 35: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	27, // 36: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 37: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
+	28, // 38: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
+	22, // 39: cervane.v1.DayCommand.mark_moved:type_name -> cervane.v1.DaySeal
+	18, // 40: cervane.v1.DayCommand.store_calendar_copy:type_name -> cervane.v1.CalendarCopy
+	10, // 41: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 42: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	30, // 43: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	14, // 44: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	20, // 45: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	15, // 46: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	17, // 47: cervane.v1.DayResult.proposal:type_name -> cervane.v1.CloseProposal
+	17, // 48: cervane.v1.ShardDayStatus.close_proposal:type_name -> cervane.v1.CloseProposal
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }

@@ -1100,6 +1100,27 @@ func (m *DayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.CompletedBusinessDate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedBusinessDate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.LostDays) > 0 {
+		for iNdEx := len(m.LostDays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostDays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if m.AwaitedClose != nil {
 		size, err := m.AwaitedClose.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3315,6 +3336,15 @@ func (m *DayState) SizeVT() (n int) {
 	if m.AwaitedClose != nil {
 		l = m.AwaitedClose.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LostDays) > 0 {
+		for _, e := range m.LostDays {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.CompletedBusinessDate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompletedBusinessDate))
 	}
 	if len(m.UnrecordedActions) > 0 {
 		for _, e := range m.UnrecordedActions {
@@ -7198,6 +7228,59 @@ func (m *DayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDays", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostDays = append(m.LostDays, &LedgerDay{})
+			if err := m.LostDays[len(m.LostDays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletedBusinessDate", wireType)
+			}
+			m.CompletedBusinessDate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletedBusinessDate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedActions", wireType)
