@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
@@ -44,6 +45,19 @@ func TestControlTotalDetectsAFaultThatLeavesAValidFile(t *testing.T) {
 	for _, content := range damagedFiles {
 		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{ExpectedTotals: []string{"300"}}, content)
 		requireErrorContaining(t, err, "differs from --expect-total 300")
+	}
+}
+
+func TestControlTotalDoesNotCoverACutNameOrID(t *testing.T) {
+	for _, content := range []string{
+		"id,debtor,ledger,amount,creditor\nI-1,a,1,100,firm-1\nI-2,a,1,200,firm-1",
+		"debtor,creditor,ledger,amount,id\na,b,1,100,I-100\na,b,1,200,I-20",
+	} {
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{IsImport: true, ExpectedTotals: []string{"300"}}, content)
+		requireErrorContaining(t, err, "may be cut off in this cell; add one if it is whole")
+		if strings.Contains(err.Error(), "--expect-total") {
+			t.Errorf("error=%q recommends a total, which does not cover the cell", err)
+		}
 	}
 }
 

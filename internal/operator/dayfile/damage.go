@@ -29,14 +29,16 @@ func newDamageError(cause string, hasControlTotal bool) error {
 // checkDamage refuses a valid row that may be cut off or shifted.
 func (r *row) checkDamage() {
 	hasControlTotal := r.table.schema.hasControlTotal
-	if r.err != nil || !r.source.refusesDamage(hasControlTotal) {
+	if r.err != nil || !r.source.refusesDamage(false) {
 		return
 	}
-	if column := r.findCutColumn(); column != "" {
+	// A total covers only the amounts.
+	column := r.findCutColumn()
+	if isCovered := hasControlTotal && column == r.table.schema.numberColumn; column != "" && r.source.refusesDamage(isCovered) {
 		r.rejectColumn(column, newDamageError(
-			"the row has no line ending, so the file may be cut off in this cell; add one if it is whole", hasControlTotal))
+			"the row has no line ending, so the file may be cut off in this cell; add one if it is whole", isCovered))
 	}
-	if r.mayBeShifted() {
+	if r.source.refusesDamage(hasControlTotal) && r.mayBeShifted() {
 		r.rejectColumn(r.table.schema.numberColumn, newDamageError(fmt.Sprintf(
 			"the next cell %q is the amount if an earlier text has an unquoted %q; quote that text", r.cells[r.table.numberIndex+1], r.table.separator),
 			hasControlTotal))

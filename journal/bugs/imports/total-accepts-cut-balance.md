@@ -9,3 +9,10 @@
 **Fix.** It does so only for a file that it covers, and only that file's error recommends it.
 
 **Test.** `TestNetRefusesACutOrShiftedFile`.
+
+## A cut name, ID or ledger
+
+An independent test of imports found the same mistake within a covered file: with the right total, a debt to `firm-12` was booked to `firm-1`. The total now lifts the check only for a cut amount.
+`TestControlTotalDoesNotCoverACutNameOrID`.
+
+**Cost.** A whole file that ends in such a cell without a line ending needs one, or `--disable-check control-total`, also with a total.
