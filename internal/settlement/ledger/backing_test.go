@@ -390,6 +390,7 @@ func TestUnknownNamesDepositBeforeTheFirstIncarnationIsReturned(t *testing.T) {
 		f := newFixture(t)
 		f.version = testCase.version
 		if testCase.hasLostIncarnation {
+			f.requestResumption(codeSuccess)
 			f.applyLossEntry(lossEntries["restore"])
 		}
 		f.asOperator("olga").bindVault("vault", codeSuccess)

@@ -445,6 +445,29 @@ func TestMissingTradeLegHoldsItsSlices(t *testing.T) {
 	}
 }
 
+func TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits(t *testing.T) {
+	t.Parallel()
+	for keptPostCount := range 3 {
+		f := newFundedFixture(t)
+		posts := []*pb.LedgerCommand{buildTradePost("alice"), buildTradePost("bob")}
+		for _, post := range posts[:keptPostCount] {
+			f.requireAccepted(post)
+		}
+		f.acceptLoss(firstTimeoutMS)
+		f.expectCompletion(buildLostLegs(buildSlices("first", 0, 1, 1_000_000, 10)), pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE, false)
+		f.expectCompletion(buildLostLegs(buildSlices("second", 1, 2, 33, 10)), unrefused, false)
+		f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_Finish{Finish: true}})
+		for _, post := range posts {
+			f.requireAccepted(post)
+		}
+		f.expectTrade(pb.TradeMatched, 0)
+		f.restartLedger()
+		f.expectCompletion(buildLostLegs(buildSlices("first", 0, 1, 33, 10)), unrefused, false)
+		f.expectTrade(pb.TradeMatched, 2)
+		f.expectFunds("bob", 66, 0, 0)
+	}
+}
+
 func TestLostMoveLegNeedsNoConsent(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

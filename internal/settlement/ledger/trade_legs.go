@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -59,8 +60,10 @@ func (l *Ledger) applyTradeLeg(state *swaps.Swap, source *swaps.Leg, purpose *pb
 	if existing == nil {
 		// A repeated post then starts after these slices.
 		if used, _ := l.history.GetID(getTradeIDKey(key)); isClaimed && used.Verdict == 0 {
-			used.Detail = max(used.Detail, purpose.ToSlice)
-			l.history.PutID(getTradeIDKey(key), used)
+			if l.recordCompletedSlices(key, purpose, used.Detail) {
+				used.Detail = max(used.Detail, l.extendPaidSlices(key, purpose.ToSlice))
+				l.history.PutID(getTradeIDKey(key), used)
+			}
 		}
 		return
 	}
@@ -69,7 +72,9 @@ func (l *Ledger) applyTradeLeg(state *swaps.Swap, source *swaps.Leg, purpose *pb
 	// Only a completion proves that the other ledger has paid.
 	isSettled := isClaimed && (cause == causeCompletion || l.version < machine.VersionTradeConfirmations)
 	if isSettled {
-		settleSlices(trade, purpose.ToSlice)
+		if l.recordCompletedSlices(key, purpose, max(trade.SettledSliceCount, trade.UnconfirmedSwap.GetToSlice())) {
+			settleSlices(trade, l.extendPaidSlices(key, purpose.ToSlice))
+		}
 	} else if isClaimed {
 		trade.UnconfirmedSwap = &pb.UnconfirmedSwap{SubmissionId: strings.Clone(l.swaps.GetSubmissionID(state)), ToSlice: purpose.ToSlice}
 	}
@@ -92,10 +97,36 @@ func (l *Ledger) confirmTrade(command *pb.ConfirmTradeCommand) *pb.LedgerResult 
 		return &pb.LedgerResult{Duplicate: true}
 	}
 	trade := proto.CloneOf(existing)
-	settleSlices(trade, trade.UnconfirmedSwap.ToSlice)
+	settleSlices(trade, l.extendPaidSlices(trades.GetKey(trade), trade.UnconfirmedSwap.ToSlice))
 	l.resetPendingSlices(trade)
 	l.updateTrade(trade)
 	return accepted
+}
+
+func getCompletedSlicesKey(key trades.Key, fromSlice uint32) machine.IDKey {
+	return machine.NewIDKey(idCompletedSlices, key.LowerParty, fmt.Sprint(key.HigherParty, "\x00", key.ID, "\x00", fromSlice))
+}
+
+// recordCompletedSlices reports whether the slices of purpose adjoin the paid ones. Lost legs are completed in the order
+// of their funds, so otherwise it stores them, and they stay pending until the earlier slices are paid.
+func (l *Ledger) recordCompletedSlices(key trades.Key, purpose *pb.LegPurpose, paidSliceCount uint32) (isAdjoining bool) {
+	if purpose.FromSlice <= paidSliceCount || l.version < machine.VersionTradeConfirmations {
+		return true
+	}
+	l.history.PutID(getCompletedSlicesKey(key, purpose.FromSlice), machine.IDRecord{Detail: purpose.ToSlice})
+	return false
+}
+
+// extendPaidSlices returns the end of the completed slices that follow toSlice without a gap.
+func (l *Ledger) extendPaidSlices(key trades.Key, toSlice uint32) uint32 {
+	for l.version >= machine.VersionTradeConfirmations {
+		completed, _ := l.history.GetID(getCompletedSlicesKey(key, toSlice))
+		if completed.Detail <= toSlice {
+			break
+		}
+		toSlice = completed.Detail
+	}
+	return toSlice
 }
 
 // settleSlices records that both ledgers have paid the slices up to toSlice.

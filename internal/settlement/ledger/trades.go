@@ -32,6 +32,8 @@ const (
 	verdictUnposted = 1 << 8
 	// idRejectedTrade is a kind of used ID: a post with one party's terms, whose verdict is a pb.ErrorCode.
 	idRejectedTrade = 'J'
+	// idCompletedSlices is a trade and the first slice of a leg that was completed before an earlier one. Detail is its to_slice.
+	idCompletedSlices = 'S'
 )
 
 func getTradeIDKey(key trades.Key) machine.IDKey {

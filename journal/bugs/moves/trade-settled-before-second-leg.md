@@ -32,3 +32,9 @@ the gateway took an absent record for an expired claim. It now requires the clai
 
 The same test noticed that the audit passed a trade that stays unconfirmed for ever. It now requires the event that settles a claim's slices within a minute of the swap's first timeout, unless an outage explains the delay.
 After an accepted loss it also lists the trades, for claims from before its period. `TestClaimedSlicesMustBeConfirmed`, `TestListedSwapFromBeforeThePeriodMustBeConfirmed`.
+
+## Legs that are completed out of order
+
+An independent check of a record lost two legs of one trade on its keeper, and had funds only for the later one. Its completion settled every slice up to its last, so the trade read `SETTLED` with a tenth paid.
+Such a leg is still paid, but its slices are stored as a used ID and stay pending until the earlier ones are paid. Refusing it was rejected: `--abandon` would then leave one more cycle split.
+It costs one look-up for each confirmation. `TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits`.
