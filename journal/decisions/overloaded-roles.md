@@ -51,7 +51,7 @@ doubled their timeouts, so one follower's pre-vote met the other's fresh lease f
 
 - Two consecutive stalls of 175 ms cost a healthy machine its roles for 30 s, and one election.
 - A gateway needs 4.5 s to report starvation, and its clients up to 3 s to ask. The scenario's p99 is 2.7 to 3.1 s until then.
-- A shard's leader moves by its apply loop only, not by its driver's queue.
+- A shard's leader first moved by its apply loop only. Its [driver](../bugs/replication/busy-driver.md) was added later.
 - Nothing moves the log archive or a gateway. Every commit waits for the archive, until it detaches after 1 s.
 
 ## The default sites

@@ -89,6 +89,8 @@ type Hooks struct {
 	NewPredictor func() machine.Predictor
 	// GetOwner returns the core.Command.Owner of a request. It runs concurrently, like ReduceRecord.
 	GetOwner func(request machine.Request) uint64
+	// Driver measures the work that only a leader performs. It has the restrictions of OnElected.
+	Driver succession.DriverMeter
 }
 
 // Faults inject failures in tests. Each may be nil, and must be safe for

@@ -229,6 +229,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		HasWitnesses:    c.QueryWitnesses != nil,
 		HasArchive:      c.Archive != nil,
 		GetPreference:   c.GetPreference,
+		Driver:          c.Hooks.Driver,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
 

@@ -28,7 +28,8 @@ func isBusier(candidacy, other *pb.Candidacy) bool {
 }
 
 func isOverloaded(candidacy, other *pb.Candidacy) bool {
-	return isBusier(candidacy, other) && candidacy.GetBacklogNs() > backlogFactor*other.GetBacklogNs()+int64(BacklogMargin)
+	return isBusier(candidacy, other) && candidacy.GetBacklogNs() > backlogFactor*other.GetBacklogNs()+int64(BacklogMargin) ||
+		isDriverSaturated(candidacy, other)
 }
 
 // isWorse reports whether the node of candidacy would serve worse than that of other.

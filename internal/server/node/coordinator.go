@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/speedprobe"
 	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -32,8 +33,20 @@ type coordinatorRole struct {
 	standby driver.Standby
 	// wake has capacity 1, and says that the driver has new input.
 	wake        chan struct{}
-	driverMeter stage.Meter
+	driverMeter driverMeter
 }
+
+// driverMeter implements succession.DriverMeter.
+type driverMeter struct {
+	stage.Meter
+	probe speedprobe.Background
+}
+
+func (m *driverMeter) GetBusyTime() time.Duration { return m.GetLoad("", 0).BusyTime }
+
+func (m *driverMeter) StartProbe() { m.probe.Start() }
+
+func (m *driverMeter) GetProbeShare() float32 { return m.probe.GetShare() }
 
 func startCoordinator(environment *Environment) error {
 	state, migration := newShardState(environment.Cluster, environment.ID.Group)
@@ -43,7 +56,7 @@ func startCoordinator(environment *Environment) error {
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
-	hooks := replica.Hooks{OnApplied: role.observeEntry, OnLeadership: role.setLeadership}
+	hooks := replica.Hooks{OnApplied: role.observeEntry, OnLeadership: role.setLeadership, Driver: &role.driverMeter}
 	var err error
 	role.member, err = environment.StartReplica(registry.NewHost(role.state), migration, hooks)
 	if err != nil {

@@ -6,6 +6,7 @@
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
 - [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md)
+- [A shard's leader stayed on a machine that was too slow for its driver](busy-driver.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
 - [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md) (known issue)
 - [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)

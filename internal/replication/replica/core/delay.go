@@ -25,6 +25,9 @@ type delayMeter struct {
 	delay, applyWait time.Duration
 	busyShare        float64
 	reachedCount     int
+	driverBusyShare  float64
+	// driverBusyTime is the total at startedAt.
+	driverBusyTime time.Duration
 }
 
 // peerDelay is one peer's part of a delayMeter.
@@ -68,6 +71,10 @@ func (c *Core) startDelayRound() bool {
 	slices.Sort(excesses)
 	m.delay = m.lateness + excesses[c.config.MemberCount/2] + max(m.writeDuration, c.progress.getWriteWait(now))
 	m.applyWait, m.busyShare = c.backlog.finishRound(now - m.startedAt)
+	if c.config.Driver != nil {
+		busyTime := c.config.Driver.GetBusyTime()
+		m.driverBusyShare, m.driverBusyTime = min(float64(busyTime-m.driverBusyTime)/float64(now-m.startedAt), 1), busyTime
+	}
 	m.startedAt, m.lateness = now, lateness
 	return true
 }

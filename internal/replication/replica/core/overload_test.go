@@ -95,3 +95,63 @@ func TestBriefStallMovesNoLeader(t *testing.T) {
 		g.expectTransfers(0, 2700*time.Millisecond)
 	}
 }
+
+// fakeDriver is busy for usualShare of a leader's time on a machine whose slowdown is 1.
+type fakeDriver struct {
+	g                    *testGroup
+	member               *testMember
+	usualShare, slowdown float64
+	busyTime, readAt     time.Duration
+	probeExpiresAt       time.Duration
+}
+
+func (d *fakeDriver) GetBusyTime() time.Duration {
+	if d.member.core.leadership.isLeading {
+		d.busyTime += time.Duration(float64(d.g.now-d.readAt) * min(d.usualShare*d.slowdown, 1))
+	}
+	d.readAt = d.g.now
+	return d.busyTime
+}
+
+func (d *fakeDriver) StartProbe() { d.probeExpiresAt = d.g.now + 2*time.Second }
+
+func (d *fakeDriver) GetProbeShare() float32 {
+	if d.g.now >= d.probeExpiresAt {
+		return 0
+	}
+	return float32(d.slowdown / 100)
+}
+
+// startShardOnSeparateMachines returns the driver of the preferred machine.
+func startShardOnSeparateMachines(t *testing.T, usualShare float64) (g *testGroup, preferredDriver *fakeDriver) {
+	t.Helper()
+	g, preferred := startGroupOnSeparateMachines(t)
+	for _, m := range g.members {
+		driver := &fakeDriver{g: g, member: m, usualShare: usualShare, slowdown: 1, readAt: g.now}
+		if m.core.config.Driver = driver; m == preferred {
+			preferredDriver = driver
+		}
+	}
+	return g, preferredDriver
+}
+
+func TestLeadershipLeavesASaturatedDriverUntilItsMachineRecovers(t *testing.T) {
+	t.Parallel()
+	g, driver := startShardOnSeparateMachines(t, 0.4)
+	g.expectTransfers(0, 5*time.Second)
+	if driver.probeExpiresAt != 0 {
+		t.Errorf("probe_expires_at=%s, expected no probe beside a driver that keeps up", driver.probeExpiresAt)
+	}
+	driver.slowdown = 2
+	g.expectTransfers(1, 7*time.Second)
+	g.expectTransfers(0, succession.MinSlowHoldDown+15*time.Second)
+	driver.slowdown = 1
+	g.expectTransfers(1, succession.MinSlowHoldDown+10*time.Second)
+}
+
+func TestDriverThatSaturatesEveryMachineMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	g, driver := startShardOnSeparateMachines(t, 0.9)
+	driver.slowdown = 1.2
+	g.expectTransfers(0, 20*time.Second)
+}

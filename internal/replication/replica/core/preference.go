@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -44,6 +45,9 @@ func (c *Core) describeCandidacy() *pb.Candidacy {
 		Rank: uint32(c.preference.Rank), DelayNs: int64(m.delay), ReachedCount: uint32(m.reachedCount),
 		BacklogNs: int64(m.applyWait), BusyShare: float32(m.busyShare),
 	}
+	if c.config.Driver != nil {
+		candidacy.DriverBusyShare, candidacy.ProbeShare = float32(m.driverBusyShare), c.config.Driver.GetProbeShare()
+	}
 	if !c.IsFenced() && !c.leadership.isResigning && c.GetApplyWait(c.now) < maxSuccessorWait && c.CheckProgress(c.now) == nil {
 		candidacy.IsEligible = !holdDown.IsRunning(c.now.Monotonic)
 		candidacy.TakeoverRoundCount = holdDown.GetTakeoverRoundCount(c.now.Monotonic)
@@ -65,6 +69,9 @@ func (c *Core) updatePreference() {
 	p := &c.preference
 	p.Preference = c.config.GetPreference()
 	own := c.describeCandidacy()
+	if c.needsProbe(own) {
+		c.config.Driver.StartProbe()
+	}
 	if leader := c.getPeer(c.state.Lead); leader != nil {
 		p.holdDown.ObserveRound(c.now.Monotonic, own, leader.candidate.Candidacy)
 	}
@@ -78,6 +85,12 @@ func (c *Core) updatePreference() {
 		}
 	}
 	c.transferToCandidate(succession.CountRound(own, c.listCandidates()))
+}
+
+func (c *Core) needsProbe(own *pb.Candidacy) bool {
+	return c.config.Driver != nil && own != nil && slices.ContainsFunc(c.peers, func(other *peer) bool {
+		return succession.NeedsProbe(own, other.candidate.Candidacy) || succession.NeedsProbe(other.candidate.Candidacy, own)
+	})
 }
 
 func (c *Core) listCandidates() []*succession.Candidate {
@@ -108,7 +121,8 @@ func (c *Core) transferToCandidate(index int, reason succession.Reason) {
 		successor := c.peers[index]
 		c.preference.reason, c.preference.transferredAt = reason, c.now.Monotonic
 		c.config.Logger.Info("transferring the leadership", "member_id", successor.id, "reason", reason,
-			"delay_ms", c.delayMeter.delay.Milliseconds(), "apply_wait_ms", c.delayMeter.applyWait.Milliseconds())
+			"delay_ms", c.delayMeter.delay.Milliseconds(), "apply_wait_ms", c.delayMeter.applyWait.Milliseconds(),
+			"driver_busy_share", c.delayMeter.driverBusyShare)
 		// A leader proposes nothing during a transfer, so one that fails is not repeated at once.
 		successor.candidate = succession.Candidate{Candidacy: successor.candidate.Candidacy}
 		c.callRaft(func() { c.raft.TransferLeader(successor.id) })

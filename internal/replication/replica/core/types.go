@@ -82,6 +82,8 @@ type Config struct {
 	HasArchive bool
 	// GetPreference, which may be nil, is called about once a second.
 	GetPreference func() succession.Preference
+	// Driver is nil unless the group is a shard.
+	Driver succession.DriverMeter
 	// Entropy supplies the entries' entropy, the incarnation and election jitter.
 	// It must not fail.
 	Entropy io.Reader

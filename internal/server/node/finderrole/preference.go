@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/speedprobe"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/succession"
@@ -73,7 +74,7 @@ func (r *Role) GetCandidacy(ctx context.Context, request *pb.GetFinderStatusRequ
 	}
 	candidacy := proto.CloneOf(r.candidacy.Load())
 	if request.GetMeasuresSpeed() {
-		candidacy.BusyShare = measureBusyShare()
+		candidacy.BusyShare = speedprobe.MeasureShare()
 	}
 	return candidacy, nil
 }
@@ -138,7 +139,8 @@ func (r *Role) followPreference(ctx context.Context) error {
 }
 
 // pollCandidates returns an element for each finder. This one, and one that hears fewer ledgers, has no candidacy.
-// If measuresSpeed is true, it also sets own.BusyShare.
+// If measuresSpeed is true, it also sets own.BusyShare: only the active finder plans, so the finders' own loads say nothing
+// about the speed of their machines.
 func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Candidate, own *pb.Candidacy, measuresSpeed bool) []*succession.Candidate {
 	ctx, cancel := context.WithTimeout(ctx, preferenceRoundLength)
 	defer cancel()
@@ -157,7 +159,7 @@ func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Cand
 		}
 	}
 	if measuresSpeed {
-		own.BusyShare = measureBusyShare()
+		own.BusyShare = speedprobe.MeasureShare()
 	}
 	polls.Wait()
 	return candidates
