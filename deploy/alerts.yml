@@ -160,6 +160,12 @@ groups:
         annotations:
           summary: The disk of {{ $labels.node }} is 85% full, or will be full within four hours.
           runbook: runbook.md#diskspacelow
+      - alert: ResourceShortage
+        expr: max by (resource) (cervane_gateway_short_nodes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: New debts are refused, because a node is short of {{ $labels.resource }}.
+          runbook: runbook.md#resourceshortage
       - alert: NodeRestarting
         expr: changes(process_start_time_seconds{job="cervane"}[15m]) > 3
         labels: {severity: warning}

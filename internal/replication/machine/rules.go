@@ -307,6 +307,10 @@ const (
 const (
 	// VersionPacedIntradayRounds: the budget of the intraday rounds follows the ledger's time instead of its entries.
 	VersionPacedIntradayRounds = 8
+	// VersionShortages: a batch with wire.BatchHeader.HasShortage adds no debt, trade or account.
+	VersionShortages = 8
+	// VersionFinalApprovalLimit: a ledger's limit on pending approvals is LIMIT_REACHED, which it stores as the verdict.
+	VersionFinalApprovalLimit = 8
 )
 
 // Replication, the log archive and backups.

@@ -67,6 +67,8 @@ type Config struct {
 	ReadMachineReport func() *pb.MachineReport
 	// GetDayStore is that of days.Config.
 	GetDayStore func() pb.DayStoreServiceClient
+	// GetShortageCause is that of groupclient.Config.
+	GetShortageCause func(ledger uint32) string
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.
@@ -133,7 +135,7 @@ func New(config Config) (*Gateway, error) {
 		ClusterID: config.Cluster.ID,
 		Ledgers:   config.Ledgers, Shards: config.Shards,
 		GetSettings: config.GetSettings, GetFileSettings: config.GetFileSettings,
-		ReadLedgerCount: config.ReadLedgerCount, GetLedgerClient: config.GetLedgerClient,
+		ReadLedgerCount: config.ReadLedgerCount, GetLedgerClient: config.GetLedgerClient, GetShortageCause: config.GetShortageCause,
 	})
 	g := &Gateway{
 		config:  config,

@@ -24,6 +24,8 @@ type Config struct {
 	// ReadLedgerCount returns the stored ledger_count, and GetLedgerClient the client of any of those ledgers.
 	ReadLedgerCount func() int
 	GetLedgerClient func(ledger uint32) *replica.Client
+	// GetShortageCause is shortage.Watcher.GetCause, or nil.
+	GetShortageCause func(ledger uint32) string
 }
 
 // Cluster holds the clients of all groups.
@@ -67,6 +69,14 @@ func (c *Cluster) ListLedgers() []*Ledger {
 		c.addLedgerLocked(c.config.GetLedgerClient(uint32(index + 1)))
 	}
 	return slices.Clip(c.knownLedgers)
+}
+
+// GetShortageCause says why ledger, or for 0 the member registry, may not grow, or returns "".
+func (c *Cluster) GetShortageCause(ledger uint32) string {
+	if c.config.GetShortageCause == nil {
+		return ""
+	}
+	return c.config.GetShortageCause(ledger)
 }
 
 func (c *Cluster) GetLedger(number uint32) (*Ledger, *pb.Error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/shortage"
 	"github.com/cervane/cervane/internal/server/transport"
 	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -49,6 +50,7 @@ type Environment struct {
 	tasks        sync.WaitGroup
 	witness      *witness.Server
 	successors   *successorTracker
+	shortages    *shortage.Reporter
 	// entryTimes is empty unless the node is a ledger's replica, whose state lock guards it.
 	entryTimes entryTimes
 
@@ -56,6 +58,7 @@ type Environment struct {
 	replica        *replica.Node
 	checkReadiness func() error
 	isActive       func() bool
+	getStateSize   func() shortage.StateSize
 	stageSources   []func() []stage.Load
 	isStarted      atomic.Bool
 
@@ -82,6 +85,7 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 		return nil, err
 	}
 	e.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", e.ID.String())
+	e.shortages = shortage.NewReporter(e.Logger)
 	e.createNetwork()
 	e.successors = newSuccessorTracker(e)
 	e.witness = e.newWitnessServer()

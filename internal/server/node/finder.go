@@ -6,6 +6,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/node/finderrole"
+	"github.com/cervane/cervane/internal/server/shortage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -29,6 +30,7 @@ func startFinder(e *Environment) error {
 	})
 	pb.RegisterFinderServiceServer(e.Server, role)
 	e.addStages(role.ListStages)
+	e.getStateSize = func() shortage.StateSize { return shortage.StateSize{RecordCount: role.CountRecords()} }
 	e.SetActiveCheck(role.IsActive)
 	e.SetReadinessCheck(role.CheckReadiness)
 	return nil

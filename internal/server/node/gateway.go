@@ -36,6 +36,7 @@ func startGateway(e *Environment) error {
 
 		ReadMachineReport: e.readMachineReport,
 		GetDayStore:       e.getDayStore,
+		GetShortageCause:  e.watchShortages(),
 	}
 	for _, connection := range e.GetFinderConnections() {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))

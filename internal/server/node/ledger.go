@@ -45,10 +45,16 @@ func startLedger(environment *Environment) error {
 		watcher:     watcher.New(environment.ID.Group, config.MaxLedgerCount),
 		router:      watcher.NewRouter(environment.ID.Group),
 	}
+	var size ledgerSize
+	environment.getStateSize = size.getSize
 	var err error
 	hooks := replica.Hooks{
 		GetOwner:     ledger.GetRequestOwner,
-		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now(), state.TakeSavedTime()) },
+		OnLeadership: role.isLeader.Store,
+		OnApplied: func(*machine.Entry) {
+			load.endEntry(time.Now(), state.TakeSavedTime())
+			size.observeState(state)
+		},
 		ReduceRecord: journal.ReduceBatch, NewPredictor: state.NewPredictor,
 	}
 	role.member, err = environment.StartReplica(forwardingLedger{role.state, role}, migration, hooks)

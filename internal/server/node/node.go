@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -45,6 +46,8 @@ type Options struct {
 	EnablePprof bool
 	// Supervised makes the process exit when its standard input is closed.
 	Supervised bool
+	// SystemFiles is nil, or replaces the root of the file system from which the node reads the available memory.
+	SystemFiles fs.FS
 }
 
 // BindFlags defines the flags that fill o.
@@ -134,6 +137,7 @@ func (e *Environment) startNode() error {
 		return fmt.Errorf("start %s: %w", e.ID, err)
 	}
 	e.registerAdminServices()
+	e.serveShortages()
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
 	e.Go("save witnessed commits", e.witness.SavePeriodically)

@@ -23,6 +23,9 @@ func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
 		return compact.None, l.rejectAtLimit(
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
 	}
+	if rejection := l.checkShortage(); rejection != nil {
+		return compact.None, rejection
+	}
 	number := l.accounts.AddAccount(name)
 	l.emitAccountOpened(number)
 	return number, nil

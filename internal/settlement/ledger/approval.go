@@ -91,8 +91,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	case l.isActorDelegated:
 		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
 	case l.approvals.GetCount() >= maxPendingApprovals:
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"ledger=%d has its maximum of %d writes that await an approval", l.config.ID, maxPendingApprovals)
+		return l.rejectAtApprovalLimit(command)
 	}
 	approval.Id = l.getApprovalID(command)
 	approval.Ledger, approval.State, approval.Requester, approval.RequestedAtMs =
@@ -104,6 +103,16 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	l.approvals.AddItem(approval.Id, l.timeMS, stored)
 	l.emitApproval(stored.Approval)
 	return l.reportPendingApproval(stored.Approval)
+}
+
+// rejectAtApprovalLimit stores its final error as the verdict of command, as clients expect of LIMIT_REACHED.
+func (l *Ledger) rejectAtApprovalLimit(command *pb.LedgerCommand) *pb.LedgerResult {
+	const format = "ledger=%d has its maximum of %d writes that await an approval"
+	if l.version < machine.VersionFinalApprovalLimit {
+		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED, format, l.config.ID, maxPendingApprovals)
+	}
+	return l.applyStoredWrite(command, pb.NewError(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
+		format+"; decide some, and then send this one as a new write", l.config.ID, maxPendingApprovals))
 }
 
 // findVoidApproval returns the pending approval of a void of the withdrawal that decision names, or nil. decision may be nil.

@@ -248,6 +248,32 @@ func TestApprovalFailsIfTheDebtHasGrownBeyondItsAmount(t *testing.T) {
 	f.expectFunds("alice", 100, 0, 0)
 }
 
+func TestLimitOfPendingApprovalsIsFinal(t *testing.T) {
+	t.Parallel()
+	const overloaded, limitReached = pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.ErrorCode_ERROR_CODE_LIMIT_REACHED
+	const pending = pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING
+	for version, expected := range map[uint8][2]pb.ErrorCode{
+		machine.VersionFinalApprovalLimit - 1: {overloaded, pending}, machine.VersionFinalApprovalLimit: {limitReached, limitReached},
+	} {
+		olga := newFundedFixtureInVersion(t, version).asOperator("olga")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		buildDeposit := func(id string) *pb.TransferCommand {
+			return &pb.TransferCommand{RequestId: id, Payer: swap.Issuer, Payee: "alice", Amount: 11}
+		}
+		var last *pb.Approval
+		for index := range 10_000 {
+			last = olga.expectWrite(buildDeposit(fmt.Sprint("deposit-", index)), pending).Approval
+		}
+		post := &pb.PostCommand{Debtor: "alice", Id: "large", Creditor: "bob", Amount: 11}
+		olga.expectWrite(buildDeposit("excess"), expected[0])
+		post.Attempt = olga.expectWrite(post, expected[0]).Error.NextAttempt
+		olga.decideApproval(last.Id, pb.ApprovalRejected, codeSuccess)
+		olga.expectWrite(post, pending)
+		olga.decideApproval(olga.expectWrite(buildDeposit("deposit-0"), pending).Approval.Id, pb.ApprovalRejected, codeSuccess)
+		olga.expectWrite(buildDeposit("excess"), expected[1])
+	}
+}
+
 func TestPostThatAwaitsItsApprovalGetsNoHint(t *testing.T) {
 	t.Parallel()
 	f := &predictorFixture{fixture: newFundedFixture(t), t: t}

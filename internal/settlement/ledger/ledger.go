@@ -104,7 +104,9 @@ type Ledger struct {
 	actor wire.Actor
 	// isActorDelegated is its wire.BatchHeader.IsDelegated.
 	isActorDelegated bool
-	round            roundRequest
+	// hasShortage is its wire.BatchHeader.HasShortage.
+	hasShortage bool
+	round       roundRequest
 	// readAheadDebts is nil outside a chunk of writes; see readDeferredAhead.
 	readAheadDebts map[machine.IDKey]*deferred.Obligation
 	// requestedReleaseCount is the result of requestRelease.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
@@ -114,7 +115,7 @@ func (l *Ledger) checkNewPost(post *wire.Post) *pb.LedgerResult {
 	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
 		return rejection
 	}
-	return l.checkLedgerCapacity(post)
+	return cmp.Or(l.checkLedgerCapacity(post), l.checkShortage())
 }
 
 // addObligation opens the obligation of a valid post with a new ID, or returns a rejection.

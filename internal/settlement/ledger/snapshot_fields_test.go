@@ -18,7 +18,7 @@ var unstoredFields = []string{
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
 	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.isActorDelegated", "Ledger.round",
 	"Ledger.requestedReleaseCount", "Ledger.hasDeadlineBacklog", "Table.entryReloadCount", "Table.buffers",
-	"Ledger.readAheadDebts",
+	"Ledger.readAheadDebts", "Ledger.hasShortage",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "Submission.IsChanged", "Submission.IsTouched",
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",

@@ -156,6 +156,8 @@ func (l *Ledger) admitTrade(request *pb.PostTradeRequest, isMatch bool, rejectio
 	case !l.hasTradeCapacity(request.Party, isMatch):
 		rejection = newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d keeps at most %d open trades, and %d for one party", l.config.ID, maxOpenTrades, maxPostedTrades)
+	case !isMatch:
+		rejection = cmp.Or(rejection, l.checkShortage())
 	}
 	for _, name := range [...]string{request.Party, request.Counterparty} {
 		if rejection == nil {

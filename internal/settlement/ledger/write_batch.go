@@ -34,6 +34,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	l.setActor(reader.writes.Actor)
 	header := reader.writes.Header
 	l.isActorDelegated = header != nil && header.IsDelegated
+	l.hasShortage = header != nil && header.HasShortage && l.version >= machine.VersionShortages
 	// refusal is the result of every further write, or nil.
 	var refusal *pb.LedgerResult
 	var undecided undecidedWrites
@@ -59,7 +60,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 		l.readAheadDebts = nil
 	}
 	l.setActor(wire.Actor{})
-	l.isActorDelegated = false
+	l.isActorDelegated, l.hasShortage = false, false
 	return response
 }
 

@@ -16,6 +16,7 @@ const (
 	flagOrdered   = 1
 	flagOverQuota = 2
 	flagDelegated = 4
+	flagShortage  = 8
 )
 
 // BatchHeader precedes a batch of clients' writes.
@@ -26,19 +27,26 @@ type BatchHeader struct {
 	IsOverQuota bool
 	// IsDelegated is true if another token has issued the actor's. An earlier version ignores it.
 	IsDelegated bool
+	// HasShortage is true if a node is short of a resource, so the batch may not grow the state. MarkShortage sets it. An
+	// earlier version ignores it.
+	HasShortage bool
 	// RevocationSequence is that of the ledger's last revocation that the gateway had read when it checked the names.
 	RevocationSequence uint64
 }
 
 // StartClientWrites is StartWrites for a batch with header.
 func StartClientWrites(buffer []byte, header BatchHeader, actor Actor) []byte {
-	flags := flat.SelectFlag(header.IsOrdered, flagOrdered) | flat.SelectFlag(header.IsDelegated, flagDelegated)
+	flags := flat.SelectFlag(header.IsOrdered, flagOrdered) | flat.SelectFlag(header.IsDelegated, flagDelegated) |
+		flat.SelectFlag(header.HasShortage, flagShortage)
 	batch := binary.LittleEndian.AppendUint64(append(buffer[:0], formatClientWrites, flags), header.RevocationSequence)
 	return append(batch, StartWrites(nil, actor)...)
 }
 
 // MarkOverQuota sets IsOverQuota in a batch from StartClientWrites.
 func MarkOverQuota(batch []byte) { batch[1] |= flagOverQuota }
+
+// MarkShortage sets HasShortage in a batch from StartClientWrites.
+func MarkShortage(batch []byte) { batch[1] |= flagShortage }
 
 // NewLaterWriteError returns the error of an ordered batch's writes that follow one with the retryable error cause.
 func NewLaterWriteError(cause *pb.Error) *pb.Error {
@@ -52,7 +60,7 @@ func splitBatchHeader(batch []byte) (header *BatchHeader, writes []byte) {
 	}
 	header = &BatchHeader{
 		IsOrdered: batch[1]&flagOrdered != 0, IsOverQuota: batch[1]&flagOverQuota != 0,
-		IsDelegated:        batch[1]&flagDelegated != 0,
+		IsDelegated: batch[1]&flagDelegated != 0, HasShortage: batch[1]&flagShortage != 0,
 		RevocationSequence: binary.LittleEndian.Uint64(batch[2:]),
 	}
 	return header, batch[batchHeaderBytes:]

@@ -1,5 +1,6 @@
 # bugs/guards
 
+- [The limit on pending approvals was a retryable error](approval-limit-retried.md)
 - [A batch's later item overtook one that awaited its approval](batch-overtakes-approval.md)
 - [A repeated decision lost its write's error](decision-after-expiry.md)
 - [A write that awaited its approval executed without it, or lost its ID](pending-id-reused.md)

@@ -44,6 +44,7 @@ func init() {
 	options.BindFlags(flags)
 	// ExitOnError leaves no error to return.
 	_ = flags.Parse(os.Args[2:])
+	options.SystemFiles = systemFiles{options.ConfigFile}
 	if err := node.Run(context.Background(), options); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

@@ -64,6 +64,7 @@ type Directory struct {
 	clusterID   string
 	getSettings func() *config.Settings
 	Cache       Cache
+	groups      *groupclient.Cluster
 	// postsAddMembers is the setting operator_posts_add_members.
 	postsAddMembers bool
 	// keySlots has one slot for each caller.
@@ -86,6 +87,7 @@ func NewDirectory(groups *groupclient.Cluster, clusterID string, getSettings fun
 	return &Directory{
 		Host: &groups.Shards[registry.HostShard-1].Group, ledgers: groups.Ledgers, clusterID: clusterID,
 		getSettings: getSettings, postsAddMembers: getSettings().OperatorPostsAddMembers,
+		groups:            groups,
 		keySlots:          concurrent.NewKeyedSemaphore(1),
 		accountPageTokens: make([][]byte, len(groups.Ledgers)),
 	}
@@ -289,6 +291,9 @@ func (d *Directory) matchPage(
 	var registered, found *pb.RegistryResult
 	var err *pb.Error
 	if len(newNames) > 0 {
+		if err := d.checkShortage(ctx, newNames); err != nil {
+			return nil, err
+		}
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
 		registered, err = d.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action, CallKey: callKey})
 	}
@@ -329,6 +334,19 @@ func (d *Directory) matchPage(
 	getsAccount := func(name string) bool { return additions[name].RequestKey != "" && registered.RemovalSequence == 0 }
 	d.replicateMembership(ctx, registered.GetRemovalSequence(), slices.DeleteFunc(registered.GetMatches(), getsAccount))
 	return matches, nil
+}
+
+// checkShortage refuses names during a shortage, unless the registry matches each with a member, and so would add none.
+func (d *Directory) checkShortage(ctx context.Context, names []*pb.MemberName) *pb.Error {
+	cause := d.groups.GetShortageCause(0)
+	if cause == "" {
+		return nil
+	}
+	found, err := d.ExecuteQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{Names: names}}})
+	if err == nil && slices.Contains(found.Matches, "") {
+		err = pb.NewError(apierror.Overloaded, "%s: the network takes no new members during a shortage", cause)
+	}
+	return err
 }
 
 // ExplainNonMember returns the error of reference, given the registry's answer.

@@ -330,13 +330,29 @@ func (p *writePlan) submitPart(ledger *groupclient.Ledger, part writePart, handl
 		return
 	}
 	settle := p.service.quotas.ChargeBatch(p.usage, part.batch, part.idClasses)
+	shortageCause := p.service.groups.GetShortageCause(ledger.Number)
+	if shortageCause != "" {
+		wire.MarkShortage(part.batch)
+	}
 	ledger.SubmitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
 		settle(response.Results)
+		if shortageCause != "" {
+			explainShortage(response.Results, shortageCause)
+		}
 		if part.postCount > 0 && response.Results[0] == groupclient.EmptyResult {
 			limiter.ObserveConfirmation(ledger.Number, response.Cursor, admittedAt)
 		}
 		handle(response)
 	})
+}
+
+// explainShortage adds cause, which the ledger does not know, to each OVERLOADED in results.
+func explainShortage(results []*pb.LedgerResult, cause string) {
+	for index, result := range results {
+		if result.Error.GetCode() == apierror.Overloaded {
+			results[index] = &pb.LedgerResult{Error: pb.NewError(apierror.Overloaded, "%s: %s", cause, result.Error.Message)}
+		}
+	}
 }
 
 // PayObligation implements ClearingService.

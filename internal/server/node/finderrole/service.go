@@ -33,6 +33,12 @@ func (r *Role) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb
 	return result, nil
 }
 
+// CountRecords returns about the number of obligations and participants in memory. It does not block.
+func (r *Role) CountRecords() int64 {
+	current := r.view.Load().status.Load()
+	return int64(current.GetOpenObligationCount() + current.GetParticipantCount())
+}
+
 // getStartedView returns the view for a query, if the caller may send one and the view can answer it.
 func (r *Role) getStartedView(ctx context.Context) (*graphView, error) {
 	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {

@@ -62,6 +62,8 @@ type buffers struct {
 	// additions has nil for a partition without an unfinished call of AddObligation.
 	additions  [debts.PartitionCount]*addition
 	prefetcher compact.Prefetcher
+	// addedCount obligations since the table was loaded have had records of addedBytes.
+	addedCount, addedBytes int64
 }
 
 // addition is what AddObligation has collected. values holds the values of rows.
@@ -69,6 +71,8 @@ type addition struct {
 	rows   []machine.Row
 	values []byte
 	shares []share
+	// recordBytes is the size of the obligations' encodings.
+	recordBytes int
 }
 
 // removal is what TakeDue has collected. obligations alias values.
@@ -100,6 +104,9 @@ func (t *Table) GetOccupiedRows() machine.RowStore {
 // GetCount returns the number of deferred obligations.
 func (t *Table) GetCount() int { return t.count }
 
+// GetMeanStoredBytes returns the mean size of the obligations that were added since the table was loaded, or 0.
+func (t *Table) GetMeanStoredBytes() int64 { return t.addedBytes / max(t.addedCount, 1) }
+
 // MayHaveDue is false if no deferred obligation is due at timeMS. It is exact after TakeDue with that time.
 func (t *Table) MayHaveDue(timeMS int64) bool { return t.count > 0 && t.next.dueAtMS <= timeMS }
 
@@ -122,6 +129,7 @@ func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 		target.values = values
 	}
 	addRow(keys.record, source.AppendStored(target.values))
+	target.recordBytes += len(target.rows[len(target.rows)-1].Value)
 	addRow(keys.id, binary.AppendUvarint(target.values, stored.sequence))
 	added := &target.shares[len(target.shares)-1]
 	entry := Entry{
@@ -147,6 +155,7 @@ func (t *Table) FinishAdding() {
 		}
 		t.changeTotals(source.shares, 1)
 		t.rows.PutRows(source.rows)
+		t.addedCount, t.addedBytes, source.recordBytes = t.addedCount+int64(len(source.shares)), t.addedBytes+int64(source.recordBytes), 0
 		source.rows, source.values, source.shares = source.rows[:0], source.values[:0], source.shares[:0]
 		additionPool.Put(source)
 		t.additions[partition] = nil

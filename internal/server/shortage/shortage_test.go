@@ -1,0 +1,118 @@
+package shortage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/fstest"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestShortageFollowsAvailableAndReusableMemory(t *testing.T) {
+	t.Parallel()
+	const machineMiB = 16_000
+	root, reporter := fstest.MapFS{}, NewReporter(slog.New(slog.DiscardHandler))
+	var ownMiB, recordCount int64
+	monitor := &MemoryMonitor{
+		Reporter: reporter, Root: root,
+		GetResidentBytes: func() int64 { return ownMiB << 20 }, GetStateSize: func() StateSize { return StateSize{RecordCount: recordCount} },
+	}
+	for _, step := range []struct {
+		name                              string
+		availableMiB, ownMiB, recordCount int64
+		isShort                           bool
+	}{
+		{"a small node beside other programs", 1500, 100, 0, false},
+		{"a large node above its reserve", 4500, 3000, 10e6, false},
+		{"below its reserve", 4100, 3100, 11e6, true},
+		{"just above its reserve again", 4300, 3100, 11e6, true},
+		{"with free slots", 4100, 3100, 5e6, false},
+		{"with free slots, below half of its reserve", 2000, 3100, 0, true},
+		{"with the slots in use again", 4100, 3100, 11e6, true},
+	} {
+		ownMiB, recordCount = step.ownMiB, step.recordCount
+		root["proc/meminfo"] = &fstest.MapFile{Data: fmt.Appendf(nil, "MemTotal: %d kB\nMemAvailable: %d kB\n", machineMiB<<10, step.availableMiB<<10)}
+		_, err := monitor.takeSample()
+		require.NoError(t, err)
+		if report, _ := reporter.getReport(); len(report.Resources) > 0 != step.isShort || !step.isShort && report.GetSpareMemoryBytes() == 0 {
+			t.Errorf("%s: report={%v}, expected is_short=%t", step.name, report, step.isShort)
+		}
+	}
+}
+
+var (
+	firstReplica  = config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
+	secondReplica = config.NodeID{Role: config.RoleLedger, Group: 2, Member: 1}
+	finder        = config.NodeID{Role: config.RoleFinder, Member: 1}
+)
+
+func newTestWatcher(getClient func(config.NodeID) pb.ShortageServiceClient, nodes ...config.Node) *Watcher {
+	cluster := &config.Cluster{Nodes: nodes}
+	return NewWatcher(func() *config.Cluster { return cluster }, getClient, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+}
+
+func TestDeferredDebtsCountAgainstTheMemoryOfEachHost(t *testing.T) {
+	t.Parallel()
+	// Each replica needs 40 bytes, and the finder 30 for each ledger.
+	for hosts, expected := range map[string][3]bool{"abc": {}, "aac": {false, true, true}, "abb": {true, true, true}} {
+		var nodes []config.Node
+		for index, id := range []config.NodeID{firstReplica, secondReplica, finder} {
+			nodes = append(nodes, config.Node{ID: id, Address: hosts[index:][:1] + ":1"})
+		}
+		watcher := newTestWatcher(nil, nodes...)
+		watcher.storeReport(finder, &pb.ShortageReport{SpareMemoryBytes: new(int64(70))})
+		for _, id := range []config.NodeID{firstReplica, secondReplica} {
+			watcher.storeReport(id, &pb.ShortageReport{SpareMemoryBytes: new(int64(70)), DeferredMemoryBytes: 40, DeferredFinderBytes: 30})
+		}
+		for ledger, isRefused := range expected {
+			if cause := watcher.GetCause(uint32(ledger)); strings.Contains(cause, "forward-dated") != isRefused {
+				t.Errorf("hosts=%s: ledger=%d has cause=%q, expected is_refused=%t", hosts, ledger, cause, isRefused)
+			}
+		}
+	}
+}
+
+// exitingNode reports a full disk once, and then fails every call.
+type exitingNode struct {
+	grpc.ClientStream
+	hasExited atomic.Bool
+}
+
+func (n *exitingNode) WatchShortage(context.Context, *pb.WatchShortageRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[pb.ShortageReport], error) {
+	return n, nil
+}
+
+func (n *exitingNode) Recv() (*pb.ShortageReport, error) {
+	if n.hasExited.Swap(true) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return &pb.ShortageReport{Resources: []string{ResourceDisk}}, nil
+}
+
+func TestReportOfASilentNodeExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &exitingNode{}
+		watcher := newTestWatcher(func(config.NodeID) pb.ShortageServiceClient { return node }, config.Node{ID: firstReplica})
+		go func() { _ = watcher.WatchNodes(t.Context()) }()
+		time.Sleep(reportLifetime - retryInterval)
+		if own, other := watcher.GetCause(1), watcher.GetCause(2); !strings.Contains(own, ResourceDisk) || other != "" {
+			t.Errorf("the ledgers have the causes %q and %q, expected a disk for the first alone", own, other)
+		}
+		time.Sleep(3 * retryInterval)
+		if cause := watcher.GetCause(1); cause != "" {
+			t.Errorf("cause=%q, expected none", cause)
+		}
+	})
+}
