@@ -9,7 +9,7 @@ the busiest pair of `tiered` posts more, and its backlog grew without bound.
 
 | Option | Verdict |
 |---|---|
-| Several legs of a pair in flight | Not built. The finder knows no obligation, and legs reach a ledger through different shards in any order. It would need a bound on the sum of *any* 64 consecutive amounts, which is useless for log-normal amounts, or would have to learn by refusals. |
+| Several legs of a pair in flight | Built [later](#several-legs-in-flight). The finder knows no obligation, and legs reach a ledger through different shards in any order. It would need a bound on the sum of *any* 64 consecutive amounts, which was thought useless for log-normal amounts, or would have to learn by refusals. |
 | No limit | One command could take seconds, and its answer could exceed every message limit. |
 | 1,024 obligations | With IDs of 128 bytes, the answer to a shard's batch could grow from 27 to 450 MB, against a limit of 64 MiB, and a leg's allocations would exceed the 16 KiB of a stored text. |
 | **250 obligations within 8,000 bytes, and at least 64** | The largest list of allocations grows by 18%. UUIDs give 222. The count still fits the byte that a leg's record has for it. |
@@ -29,4 +29,28 @@ The window is still a function of the open obligations, and no snapshot stores i
 The machine is saturated at that rate, which explains the rest. By proportion, the busiest pair of `tiered` now reaches the limit near 1.25 million postings/s, three times the capacity of its ledger.
 
 A market of three dealers shows the limit on a small machine: `cervane bench tiered --dealers 3 --participants 5000 --dealer-dealer-share 0.6 --ledger-skew 4 --rate 15000 --duration 20s --seed 9`. In one run of each, at the
-same time and with the live audit, the p99 fell from 13.4 to 0.62 s, and the maximum from 20.1 to 0.97 s. A pair that posts more than 250 debts in each round trip still falls behind, as [netting.md](../../docs/concepts/netting.md#limits) says.
+same time and with the live audit, the p99 fell from 13.4 to 0.62 s, and the maximum from 20.1 to 0.97 s. A pair that posted more than 250 debts in each round trip still fell behind.
+
+## Several legs in flight
+
+| Option | Verdict |
+|---|---|
+| A window of 8,000 | Not built. Every answer, event, page and stored text with a leg would grow 32 times. |
+| Each leg names its block of obligations | Not built. It changes the shards' records and commands, and a partial amount shifts every later block. |
+| The finder keeps the amounts beyond the window | Not built. A cancellation, a hold or a restart leaves a gap of unknown size. |
+| Guess a leg's size from the mean, and learn by refusals | Not built. One large debt makes every guess too large, and each refusal holds the cycle's debts for 500 ms. |
+| **The ledger reports a bound that holds in any order** | Chosen. No rule of a grant, no limit of a leg and no stored state changes. |
+
+A leg that begins anywhere in obligation i can carry at least 1 + the sum of the other obligations of the window that begins at i. The least of these over the first N obligations is a leg size
+with which they can all be paid in any order of arrival. The ledger computes it for up to 8,000 obligations, stops where over 128 legs would be needed, and ends the entry with a `journal.Lookahead`.
+The finder adds that amount to the debt, and splits each cycle through the debt into equal parts of at most that size. Splitting comes last, so no search, sweep or plan knows of it.
+
+- **Only a grant causes a lookahead,** and only for one in 32 of the obligations that it reserves. A long queue that nothing nets costs nothing. A debt beyond the window therefore waits for one more round trip, but no longer for a growing number.
+- **An entry reads at most 32,000 obligations,** divided among its pairs. With over 128 busy pairs in one entry there is none: one leg of each keeps the ledger busy, and more would delay other members.
+- **A grant moves the window's refill out of the lookahead.** Any other change of the pair, and a returned leg, drops it until the next grant. A finder that has just loaded has none.
+- **A payer without a mandate** gets only as many parts as its lock window has room for.
+
+The bound fails in one case: a full leg that was planned before the lookahead is overtaken by parts that were planned after it. The ledger then queues or refuses that leg, as it does any stale one.
+An obligation of over 128 times the sum of a neighbouring window ends the lookahead, and takes a round trip of its own.
+
+[The bug's entry](../bugs/netting/busy-pair-falls-behind.md) has the measurements. The model of a ledger in `bench/netting` reports no lookahead.

@@ -208,9 +208,11 @@ func (f *Finder) followPlan(share capacityShare, maxCount int) {
 		planned := &batch.cycles[0]
 		debtLimit, cashLimit := f.getRouteLimits(&planned.Route)
 		if amount := min(debtLimit, cashLimit, planned.amount); amount > 0 {
-			f.startCycle(&planned.Route, amount, debtLimit)
-			f.cycles.findCycle(f.cycles.getNextNumber() - 1).isFromPlan = true
-			batch.inFlightCount++
+			number := f.cycles.getNextNumber()
+			for f.startCycle(&planned.Route, amount, debtLimit); number < f.cycles.getNextNumber(); number++ {
+				f.cycles.findCycle(number).isFromPlan = true
+				batch.inFlightCount++
+			}
 		}
 		batch.roundEndNumber, batch.roundDeadlineMS = f.cycles.getNextNumber(), f.nowMS+maxReceiptWaitMS
 		batch.cycles = batch.cycles[1:]

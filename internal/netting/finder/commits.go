@@ -60,7 +60,7 @@ func (f *Finder) runCommittingWorkers(workers []*worker, run func(*worker)) {
 
 func (f *Finder) finishCommits(commits *workerCommits) {
 	for index := range commits.cycles {
-		f.cycles.addRecord(&commits.cycles[index])
+		f.addCycles(&commits.cycles[index])
 	}
 	for batch := range slices.Chunk(commits.emptiedDebts, prefetchCount) {
 		for _, emptied := range batch {

@@ -94,6 +94,7 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 	for hopIndex := range record.exposedHops.listHops() {
 		amount = min(amount, f.getExposedCash(route.getDebt(hopIndex).getPayer()))
 	}
+	amount = f.limitToLockWindows(route, amount)
 	if isProbe {
 		amount = swap.ProbeAmount
 	}
@@ -105,8 +106,7 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 			f.startProbe(route.getDebt(hopIndex), number)
 		}
 	}
-	f.awaitLocks(&record, number)
-	f.cycles.addRecord(&record)
+	f.addCycles(&record)
 	return amount
 }
 
@@ -117,7 +117,9 @@ func (f *Finder) newCycleRecord(route *Route) cycleRecord {
 	}
 }
 
-func (t *cycleTable) addRecord(record *cycleRecord) {
+func (f *Finder) addCycle(record *cycleRecord) {
+	t := &f.cycles
+	f.awaitLocks(record, t.getNextNumber())
 	t.started = append(t.started, Cycle{Number: t.getNextNumber(), Amount: record.amount, Route: record.Route})
 	t.records.Push(*record)
 	t.inFlightCount++

@@ -22,6 +22,8 @@ const (
 	// kindDebt changes a debt outside any cycle, and kindLoadedDebt is a debt of the open state.
 	kindDebt eventKind = iota
 	kindLoadedDebt
+	// kindLookahead has the amount of a journal.Lookahead as debtChange, and its largest leg as amount.
+	kindLookahead
 	// kindTransfer changes the balance of Debtor by amount.
 	kindTransfer
 	// kindAccount has the account at index number of Input.accounts.
@@ -42,7 +44,7 @@ const (
 )
 
 // commonKinds has a bit for each kind of event that is not rare.
-const commonKinds uint = 1<<kindDebt | 1<<kindTransfer | 1<<kindLegGranted | 1<<kindLegClaimed
+const commonKinds uint = 1<<kindDebt | 1<<kindLookahead | 1<<kindTransfer | 1<<kindLegGranted | 1<<kindLegClaimed
 
 // event is one change of a ledger.
 type event struct {
@@ -69,7 +71,7 @@ type Input struct {
 	isLast bool
 	// isHint marks hints and their retractions, which are no part of the journal.
 	isHint bool
-	// hasRareEvents is false if events has only debts, transfers, and the grants and claims of legs.
+	// hasRareEvents is false if events has only debts, lookaheads, transfers, and the grants and claims of legs.
 	hasRareEvents bool
 	// header is zero for a heartbeat.
 	header           journal.Header
@@ -195,7 +197,12 @@ func (d *Decoder) decodeRecord() error {
 	case journal.KindEvent:
 		return nil
 	case journal.KindObligation:
-		d.decodeObligation(&decoded)
+		if !d.decodeObligation(&decoded) {
+			return nil
+		}
+	case journal.KindLookahead:
+		lookahead := reader.DecodeLookahead()
+		decoded.kind, decoded.debtChange, decoded.amount = kindLookahead, lookahead.Amount, lookahead.MaxLegAmount
 	case journal.KindPair:
 		decoded.kind, decoded.debtChange = kindLoadedDebt, reader.DecodePair()
 	case journal.KindPost:
@@ -228,17 +235,20 @@ func (d *Decoder) decodeRecord() error {
 }
 
 // decodeObligation fills decoded, and first adds an event of kindHolds if the record can change an obligation's holds.
-func (d *Decoder) decodeObligation(decoded *event) {
+// It reports false for a record that journal.ReduceBatch omits.
+func (d *Decoder) decodeObligation(decoded *event) bool {
 	change, input := &d.change, d.input
 	d.reader.DecodeObligation(change)
 	decoded.kind, decoded.debtChange, decoded.isReleased = kindDebt, change.NettableChange, change.IsRelease()
 	if change.NettableChange < 0 && change.Operator == "" {
 		decoded.actor = d.getActorRole()
 	}
-	if !change.IsPost() && !decoded.isReleased {
-		input.events = append(input.events, event{Pair: decoded.Pair, kind: kindHolds, number: uint64(len(input.holds))})
-		input.holds = append(input.holds, readHolds(change, input.header.TimeMS))
+	if change.IsPost() || decoded.isReleased {
+		return change.NettableChange != 0
 	}
+	input.events = append(input.events, event{Pair: decoded.Pair, kind: kindHolds, number: uint64(len(input.holds))})
+	input.holds = append(input.holds, readHolds(change, input.header.TimeMS))
+	return true
 }
 
 // getActorRole tells which party of the current record has made its write.

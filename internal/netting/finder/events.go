@@ -146,7 +146,9 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.updateUsable(input.ledger)
 	case e.Debtor == compact.None:
 	case e.kind == kindDebt:
-		f.queueChange(changed, e, figureChange{debt: e.debtChange})
+		f.queueChange(changed, e, figureChange{debt: e.debtChange + f.lookaheads.followEvent(changed, e)})
+	case e.kind == kindLookahead:
+		f.queueChange(changed, e, figureChange{debt: f.lookaheads.setLookahead(changed, lookahead{e.debtChange, e.amount})})
 	case e.kind == kindLoadedDebt:
 		f.queueChange(changed, e, figureChange{debt: e.debtChange})
 		f.addToBacklog(changed)
@@ -215,6 +217,7 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 		if hop != 0 {
 			f.passLedgerProbe(paid.ledger, e.number)
 		}
+		change.debt += f.lookaheads.followEvent(paid, e)
 		change.addGrant(cash)
 		own.setHeld(hop, false, &change)
 		if hop != 0 && own.heldHops == 0 && own.roundedHops != 0 {
@@ -225,6 +228,7 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 		f.forgiveMissedDebt(paid, e.amount)
 	case kindLegReturned:
 		// The leg is granted again if the coordinator makes another attempt.
+		change.debt += f.lookaheads.followEvent(paid, e)
 		change.addGrant(-cash)
 		own.setHeld(hop, true, &change)
 		own.endRounding(hop, &change)

@@ -86,6 +86,7 @@ type Finder struct {
 	graph        *pairgraph.Graph
 	commits      commitState
 	debts        debtTable
+	lookaheads   lookaheadTable
 	accounts     accountTable
 	participants participantTable
 	backOffs     backOffTable
@@ -124,6 +125,7 @@ func New(config Config) *Finder {
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),
 		debts:              debtTable{amounts: make([]compact.PartitionedMap[int64], len(config.Ledgers))},
+		lookaheads:         lookaheadTable{records: map[debt]lookahead{}},
 		accounts:           newAccountTable(len(config.Ledgers)),
 		pending:            make([]pendingChanges, len(config.Ledgers)),
 		participants:       newParticipantTable(),

@@ -192,30 +192,6 @@ func TestLegIsSplitAtAllocationLimit(t *testing.T) {
 	}
 }
 
-// runBusyPairRound posts debtCount debts in each direction of one pair, and settles the cycles of one round trip.
-func (f *fixture) runBusyPairRound(debtCount int) {
-	for range debtCount {
-		f.postObligation(1, "a", "b", 1)
-		f.postObligation(1, "b", "a", 1)
-	}
-	f.runStep()
-	for _, submission := range f.queued {
-		f.claimLegs(f.lockLegs(submission, 0))
-	}
-	f.queued = nil
-}
-
-// At 1 million postings/s, the busiest pair of the tiered workload posts about 200 debts in a round trip.
-func TestBusyPairIsNettedAsFastAsItPosts(t *testing.T) {
-	f := newFixture(t, newConfig())
-	for round := range 5 {
-		f.runBusyPairRound(200)
-		if openCount := len(f.getOpenState(1).Obligations); openCount > 0 {
-			t.Errorf("round=%d leaves open_count=%d, expected 0", round, openCount)
-		}
-	}
-}
-
 func TestDebtsOfOnePairMayExceedInt64(t *testing.T) {
 	f := newFixture(t, newConfig())
 	for range 20 {

@@ -26,20 +26,6 @@ func TestKnownIssueAmountsOfCyclesRevealNoExactBalance(t *testing.T) {
 	knownissue.ExpectFailure(t, "exact balance", err)
 }
 
-// See journal/decisions/pair-window.md.
-func TestKnownIssuePairWithOver250DebtsInEachRoundTripKeepsUp(t *testing.T) {
-	const roundCount, debtsPerRound = 5, 400
-	f := newFixture(t, newConfig())
-	for range roundCount {
-		f.runBusyPairRound(debtsPerRound)
-	}
-	var err error
-	if openCount := len(f.getOpenState(1).Obligations); openCount > 2*debtsPerRound {
-		err = fmt.Errorf("open_count=%d exceeds the posts of one round trip", openCount)
-	}
-	knownissue.ExpectFailure(t, "exceeds the posts of one round trip", err)
-}
-
 // See journal/bugs/netting/dust-waits.md.
 func TestKnownIssueCycleThatLittleCashFundsIsNetted(t *testing.T) {
 	t.Parallel()

@@ -122,7 +122,7 @@ func (f *Finder) startTakenCycles(records []cycleRecord) {
 				// An ample payer stays funded, so the graph needs no update.
 				f.changeFigures(record.getDebt(hopIndex), &change)
 			}
-			f.cycles.addRecord(record)
+			f.addCycles(record)
 		}
 	}
 }

@@ -128,6 +128,13 @@ func (e *Encoder) AddPair(payer, payee uint32, nettable int64) {
 	e.buffer = flat.FinishSized(appendUint(appendUint(appendUint(buffer, payer), payee), nettable), start)
 }
 
+// AddLookahead adds a record of KindLookahead.
+func (e *Encoder) AddLookahead(lookahead Lookahead) {
+	buffer, start := e.startRecord(KindLookahead)
+	buffer = appendUint(appendUint(buffer, lookahead.Debtor), lookahead.Creditor)
+	e.buffer = flat.FinishSized(appendUint(appendUint(buffer, lookahead.Amount), lookahead.MaxLegAmount), start)
+}
+
 // AddPaused adds a record of KindPaused.
 func (e *Encoder) AddPaused(isPaused bool) {
 	buffer, start := e.startRecord(KindPaused)

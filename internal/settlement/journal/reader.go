@@ -95,7 +95,7 @@ func (r *Reader) ReadRecord() bool {
 		r.Kind = Kind(d.ReadUint8())
 		*body = flat.Decoder{Data: d.ReadFixed(d.ReadUint())}
 		switch r.Kind {
-		case KindObligation, KindLeg, KindTransfer, KindEvent, KindPair, KindLegChange, KindPost:
+		case KindObligation, KindLeg, KindTransfer, KindEvent, KindPair, KindLookahead, KindLegChange, KindPost:
 			r.Payer, r.Payee = uint32(body.ReadUint()), uint32(body.ReadUint())
 		case KindAccount, KindAccountOpened:
 			r.Payer, r.Payee = uint32(body.ReadUint()), NoAccount
@@ -145,6 +145,11 @@ func (r *Reader) DecodeName() string { return r.body.ReadString() }
 
 // DecodePair returns the nettable amount in a record of KindPair.
 func (r *Reader) DecodePair() int64 { return r.body.ReadInt() }
+
+// DecodeLookahead returns a record of KindLookahead.
+func (r *Reader) DecodeLookahead() Lookahead {
+	return Lookahead{Debtor: r.Payer, Creditor: r.Payee, Amount: r.body.ReadInt(), MaxLegAmount: r.body.ReadInt()}
+}
 
 // DecodePaused returns the value of a record of KindPaused.
 func (r *Reader) DecodePaused() bool { return r.body.ReadUint8() != 0 }

@@ -44,6 +44,8 @@ const (
 
 	// KindEvent has an encoded pb.LedgerEvent without its time and actor. It serves the rare kinds of event.
 	KindEvent
+	// KindLookahead has a Lookahead.
+	KindLookahead
 )
 
 // These kinds occur only in the result of ReduceBatch, and are never stored.
@@ -56,6 +58,13 @@ const (
 
 // NoAccount is the account number of a record that has no such party.
 const NoAccount = 1<<32 - 1
+
+// Lookahead tells a finder that legs from Debtor to Creditor may sum to Amount more than one leg can carry. The ledger
+// can grant them in any order, if none exceeds MaxLegAmount. It replaces the pair's previous Lookahead.
+type Lookahead struct {
+	Debtor, Creditor     uint32
+	Amount, MaxLegAmount int64
+}
 
 // Header describes a batch.
 type Header struct {

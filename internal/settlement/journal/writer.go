@@ -103,6 +103,9 @@ func (w *Writer) AddPaused(isPaused bool) {
 	w.hasPublicEvent = true
 }
 
+// AddLookahead is Encoder.AddLookahead.
+func (w *Writer) AddLookahead(lookahead Lookahead) { w.encoder.AddLookahead(lookahead) }
+
 // AddTransfer is Encoder.AddTransfer.
 func (w *Writer) AddTransfer(transfer *Transfer) {
 	w.encoder.AddTransfer(transfer)

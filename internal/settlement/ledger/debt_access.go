@@ -80,6 +80,15 @@ func (l *Ledger) raiseWindowLimit() {
 	}
 }
 
+// recordLookaheads follows the entry's last change of a debt.
+func (l *Ledger) recordLookaheads() {
+	if pairs := l.debts.TakeBusyPairs(); l.version >= machine.VersionLookaheads {
+		for _, lookahead := range l.debts.ComputeLookaheads(pairs) {
+			l.drainJournal().AddLookahead(lookahead)
+		}
+	}
+}
+
 // rankUrgentDebts reorders the pairs at the start of machine.VersionUrgentFirst.
 func (l *Ledger) rankUrgentDebts() {
 	l.getAllDebts().RankUrgent()

@@ -237,6 +237,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.exchangeDeferredDebts(previousTimeMS)
 	l.runIntradayRound()
 	l.finishPaymentRequests(previousTimeMS)
+	l.recordLookaheads()
 	if len(l.notices) > 0 {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil

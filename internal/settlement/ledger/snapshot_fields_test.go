@@ -26,7 +26,7 @@ var unstoredFields = []string{
 	"Writer.indexesFirstLegs", "Writer.queues", "Writer.termPrefetcher",
 	"Writer.markedAccounts", "Table.entrySequence", "Table.entryOpenCount", "Partition.output",
 	"Partition.prefetcher", "Partition.allocating", "Partition.attributes", "Partition.probing",
-	"Partition.taskPipeline", "Partition.taskPrefetcher",
+	"Partition.taskPipeline", "Partition.taskPrefetcher", "Partition.busyPairs",
 	// Positions in memory. The text that they refer to is stored.
 	"Submission.Index", "Submission.idHash", "Swap.Index", "Swap.submission",
 	"Swap.next", "Swap.firstLeg", "Leg.Swap", "Leg.next", "Leg.Pair", "Leg.allocationCount",

@@ -188,6 +188,9 @@ var staleProbeCases = map[string]func(d debtorName) (first, second [][]any){
 		return [][]any{posts, {d.buildLeg("a", "", 1)}},
 			[][]any{{buildCancel(d.buildLeg("a", "", 1)), d.buildLeg("b", "", 500)}}
 	},
+	"a grant leaves a lookahead": func(d debtorName) (_, _ [][]any) {
+		return [][]any{d.buildPosts("x", 900, 1)}, [][]any{{d.buildLeg("a", "", 250), d.buildLeg("b", "", 250)}}
+	},
 	"a post is repeated after its record has been freed": func(d debtorName) (_, _ [][]any) {
 		second := [][]any{{buildClaim(string(d) + "a")}}
 		second = slices.AppendSeq(second, slices.Chunk(d.buildPosts("other", 1500, 1), 30))

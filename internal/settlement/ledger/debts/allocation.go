@@ -129,6 +129,9 @@ func (d *Partition) MoveParts(pairIndex int32, parts Parts, move Move, cursor ui
 		target.settled += int64(move.settled) * amount
 		owner.pending += uint64(int64(move.pending) * amount)
 		d.updateObligation(index, pairIndex, nettableBefore)
+		if owner.windowEnd != compact.None && move == MoveReserve && target.GetFreeAmount() == 0 && target.startsLookahead() {
+			d.busyPairs = append(d.busyPairs, owner.accounts)
+		}
 		if target.flags&(FlagClosed|FlagCancelRequested) == FlagClosed {
 			d.dischargedCount++
 		}

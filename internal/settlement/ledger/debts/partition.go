@@ -22,6 +22,9 @@ type Partition struct {
 	// due is indexed by IndexKind. An element is nil unless such due debts are being paid.
 	due [indexKindCount]*dueIndex
 
+	// busyPairs has the parties of pairs that may get a lookahead when the entry ends, with repetitions.
+	busyPairs [][SideCount]int32
+
 	// output and prefetcher belong to the goroutine that uses the partition.
 	output     *Output
 	prefetcher *compact.Prefetcher

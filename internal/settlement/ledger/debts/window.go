@@ -126,10 +126,12 @@ func (t *Table) RaiseWindowLimit() (fullPairs [][SideCount]int32) {
 	for number := range t.partitions {
 		t.partitions[number].obligations.hasLargeWindows = true
 	}
-	slices.SortFunc(fullPairs, func(left, right [SideCount]int32) int {
-		return cmp.Or(cmp.Compare(left[SideDebtor], right[SideDebtor]), cmp.Compare(left[SideCreditor], right[SideCreditor]))
-	})
+	slices.SortFunc(fullPairs, compareParties)
 	return fullPairs
+}
+
+func compareParties(left, right [SideCount]int32) int {
+	return cmp.Or(cmp.Compare(left[SideDebtor], right[SideDebtor]), cmp.Compare(left[SideCreditor], right[SideCreditor]))
 }
 
 // ExtendWindow fills a window that was full, and adds a record without an action to the output for its change.
