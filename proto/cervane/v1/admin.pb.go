@@ -517,8 +517,10 @@ type NodeStatus struct {
 	// The state-machine version of a replica's last applied entry.
 	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion" json:"applied_version,omitempty"`
 	// Set by the leader of a group that has a log archive.
-	Archive       *ArchiveStatus `protobuf:"bytes,80,opt,name=archive" json:"archive,omitempty"`
-	Stages        []*StageLoad   `protobuf:"bytes,81,rep,name=stages" json:"stages,omitempty"`
+	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive" json:"archive,omitempty"`
+	Stages  []*StageLoad   `protobuf:"bytes,81,rep,name=stages" json:"stages,omitempty"`
+	// The node's disk is full, so its role does not run. No field describes its data.
+	IsSuspended   bool `protobuf:"varint,88,opt,name=is_suspended,json=isSuspended" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *NodeStatus) GetStages() []*StageLoad {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 // StageLoad has the totals of one stage of a node since its start, and the present length of its queue.
@@ -1244,7 +1253,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xa0\a\n" +
+	"\x14RaiseVersionResponse\"\xc3\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1272,7 +1281,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12-\n" +
-	"\x06stages\x18Q \x03(\v2\x15.cervane.v1.StageLoadR\x06stagesJ\x04\b\x11\x10\x12\"\xa9\x01\n" +
+	"\x06stages\x18Q \x03(\v2\x15.cervane.v1.StageLoadR\x06stages\x12!\n" +
+	"\fis_suspended\x18X \x01(\bR\visSuspendedJ\x04\b\x11\x10\x12\"\xa9\x01\n" +
 	"\tStageLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fbusy_seconds\x18\x02 \x01(\x01R\vbusySeconds\x12\x1d\n" +

@@ -815,8 +815,12 @@ type MachineStatus struct {
 	Report *MachineReport `protobuf:"bytes,11,opt,name=report" json:"report,omitempty"`
 	// The newest state-machine version of the daemon's build. Release 0.5.0 reports 0.
 	SupportedVersion uint32 `protobuf:"varint,12,opt,name=supported_version,json=supportedVersion" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disk of the machine's data directory, or of one of its nodes, is full.
+	IsDiskFull bool `protobuf:"varint,13,opt,name=is_disk_full,json=isDiskFull" json:"is_disk_full,omitempty"`
+	// The machine has retired data that it would delete if InstallFilesRequest.intact_groups permitted it.
+	HasExpiredData bool `protobuf:"varint,14,opt,name=has_expired_data,json=hasExpiredData" json:"has_expired_data,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MachineStatus) Reset() {
@@ -933,6 +937,20 @@ func (x *MachineStatus) GetSupportedVersion() uint32 {
 	return 0
 }
 
+func (x *MachineStatus) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *MachineStatus) GetHasExpiredData() bool {
+	if x != nil {
+		return x.HasExpiredData
+	}
+	return false
+}
+
 type InstallFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ClusterState          `protobuf:"bytes,1,opt,name=state" json:"state,omitempty"`
@@ -941,8 +959,10 @@ type InstallFilesRequest struct {
 	// DER certificates, by node name.
 	Certificates map[string][]byte `protobuf:"bytes,3,rep,name=certificates" json:"certificates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The last change of the state for which the certificates were signed.
-	ChangeId      uint64         `protobuf:"varint,5,opt,name=change_id,json=changeId" json:"change_id,omitempty"`
-	Report        *MachineReport `protobuf:"bytes,4,opt,name=report" json:"report,omitempty"`
+	ChangeId uint64         `protobuf:"varint,5,opt,name=change_id,json=changeId" json:"change_id,omitempty"`
+	Report   *MachineReport `protobuf:"bytes,4,opt,name=report" json:"report,omitempty"`
+	// The groups that, in the state of change_id, are ready on every replica and have never accepted a loss.
+	IntactGroups  []string `protobuf:"bytes,6,rep,name=intact_groups,json=intactGroups" json:"intact_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1028,13 @@ func (x *InstallFilesRequest) GetChangeId() uint64 {
 func (x *InstallFilesRequest) GetReport() *MachineReport {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *InstallFilesRequest) GetIntactGroups() []string {
+	if x != nil {
+		return x.IntactGroups
 	}
 	return nil
 }
@@ -1476,7 +1503,7 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x12?\n" +
 	"\x0eaccepted_state\x18\x04 \x01(\v2\x18.cervane.v1.ClusterStateR\racceptedState\"A\n" +
 	"\x17GetMachineStatusRequest\x12&\n" +
-	"\x0fknown_change_id\x18\x01 \x01(\x04R\rknownChangeId\"\xf7\a\n" +
+	"\x0fknown_change_id\x18\x01 \x01(\x04R\rknownChangeId\"\xc3\b\n" +
 	"\rMachineStatus\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1b\n" +
@@ -1491,7 +1518,10 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\afailure\x18\n" +
 	" \x01(\tR\afailure\x121\n" +
 	"\x06report\x18\v \x01(\v2\x19.cervane.v1.MachineReportR\x06report\x12+\n" +
-	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\x1aF\n" +
+	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\x12 \n" +
+	"\fis_disk_full\x18\r \x01(\bR\n" +
+	"isDiskFull\x12(\n" +
+	"\x10has_expired_data\x18\x0e \x01(\bR\x0ehasExpiredData\x1aF\n" +
 	"\x18CertificateRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aJ\n" +
@@ -1503,13 +1533,14 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x0e2\x15.cervane.v1.MovePhaseR\x05value:\x028\x01\x1a?\n" +
 	"\x11MoveFailuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x03\n" +
 	"\x13InstallFilesRequest\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.cervane.v1.ClusterStateR\x05state\x12F\n" +
 	"\asecrets\x18\x02 \x03(\v2,.cervane.v1.InstallFilesRequest.SecretsEntryR\asecrets\x12U\n" +
 	"\fcertificates\x18\x03 \x03(\v21.cervane.v1.InstallFilesRequest.CertificatesEntryR\fcertificates\x12\x1b\n" +
 	"\tchange_id\x18\x05 \x01(\x04R\bchangeId\x121\n" +
-	"\x06report\x18\x04 \x01(\v2\x19.cervane.v1.MachineReportR\x06report\x1a:\n" +
+	"\x06report\x18\x04 \x01(\v2\x19.cervane.v1.MachineReportR\x06report\x12#\n" +
+	"\rintact_groups\x18\x06 \x03(\tR\fintactGroups\x1a:\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a?\n" +
