@@ -50,7 +50,7 @@ type attemptProgress struct {
 	requested, answered [taskKindCount]wire.LegSet
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs wire.LegSet
-	// The deadlines are set on first use. copyDeadline and hasRefusalCopy are those of copyRefusal.
+	// The deadlines are set on first use. copyDeadline and hasRefusalCopy are those of refusal_copies.go.
 	pollDeadline, lockDeadline, overdueDeadline, copyDeadline deadline
 	reasons                                                   [swap.MaxHops]uint8
 	proposal                                                  proposal

@@ -27,6 +27,8 @@ type earlierUseQuery struct {
 	isComplete     bool
 	// hasOwnAttempt is true if a ledger has an attempt of the cycle itself.
 	hasOwnAttempt bool
+	// copiedRefusal is the reason of a marker of the cycle's own content on a ledger outside it, if there is one.
+	copiedRefusal pb.RefusalReason
 }
 
 // mayHaveLostUsedIDs reports whether the shard has an accepted loss of data within IDRetention.
@@ -132,6 +134,9 @@ func (d *Driver) handleEarlierUses(call *Call, response []byte) error {
 			query.hasOwnAttempt = c.observeAttempts(record) || query.hasOwnAttempt
 			// The shard may have logged the refusal of that marker's content. A marker of c itself just refuses c again.
 			c.hasEarlierUse = c.hasEarlierUse || record.RefusalDigest != 0 && record.RefusalDigest != c.digest
+			if record.RefusalDigest == c.digest && c.record.GetLedgerSet()&ledger == 0 {
+				query.copiedRefusal = record.Refusal
+			}
 			d.advanceCycle(c)
 		}
 	}

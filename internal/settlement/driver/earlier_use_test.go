@@ -169,17 +169,42 @@ func TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger(t *testing.T) {
 
 // The shard and ledger 2 have the same state as in the preceding test, so both tests cannot pass.
 func TestKnownIssueLostIDIsKnownWithoutAnyLedgerThatHasIt(t *testing.T) {
-	t.Run("settlement", func(t *testing.T) {
-		c := loseSettlement(t)
-		c.cutOffLedger(1)
-		knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(c.prepareLocalCycle(2), time.Second, answerConflict))
-	})
-	t.Run("refusal without a marker", func(t *testing.T) {
-		c := newLossCluster(t)
-		submission := c.prepareLocalCycle(2)
-		c.loseRefusal(submission, 2)
-		knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(submission, time.Second, answerDerivedRefusal))
-	})
+	c := loseSettlement(t)
+	c.cutOffLedger(1)
+	knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(c.prepareLocalCycle(2), time.Second, answerConflict))
+}
+
+func TestRefusalWithoutAnyOfItsLedgersSurvivesTheShardsLoss(t *testing.T) {
+	for name, isRepetition := range map[string]bool{"repetition": true, "reuse": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newLossCluster(t)
+			submission := c.prepareLocalCycle(2)
+			c.loseRefusal(submission, 2)
+			if isRepetition {
+				require.NoError(t, c.checkAnswer(submission, time.Second, answerRefused))
+			} else {
+				require.NoError(t, c.checkAnswer(invertNoWait(submission), time.Second, answerConflict))
+				require.NoError(t, c.checkAnswer(submission, time.Second, answerDerivedRefusal))
+			}
+		})
+	}
+}
+
+func TestLostCopyOfARefusalIsSentAgainBeforeTheOutcome(t *testing.T) {
+	c := newLossCluster(t)
+	submission, lostCount := c.prepareLocalCycle(2), 0
+	c.isCallLost = func(call *driver.Call) bool {
+		if call.Ledger == 1 && bytes.Contains(call.Payload, []byte("cycle")) && lostCount == 0 {
+			lostCount++
+			return true
+		}
+		return call.Ledger == 2
+	}
+	c.runFor(5 * time.Second)
+	require.NoError(t, c.checkAnswer(submission, 3*time.Second, answerRefused))
+	c.restoreCalls()
+	c.resetShard(c.nowMS)
+	require.NoError(t, c.checkAnswer(submission, time.Second, answerRefused))
 }
 
 func invertNoWait(original *pb.CycleSubmission) *pb.CycleSubmission {

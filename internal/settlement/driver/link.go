@@ -44,6 +44,8 @@ type Call struct {
 	readsProgress bool
 	// earlierUseTasks replaces tasks in a call of appendEarlierUseCalls.
 	earlierUseTasks []task
+	// refusalCopies replaces tasks in a call of appendRefusalCopyCalls.
+	refusalCopies []refusalCopy
 }
 
 // link is the Driver's connection to one ledger.
@@ -61,8 +63,8 @@ type link struct {
 	version uint8
 	// digests holds those of attachDigest that have yet to be sent.
 	digests pb.RecordDigestsCommand
-	// refusalCopies holds those of copyRefusal that have yet to be sent.
-	refusalCopies []*pb.LedgerCommand
+	// refusalCopies holds those of queueRefusalCopy that have yet to be sent.
+	refusalCopies []refusalCopy
 	// backlogDeadline runs while Reserves wait in the Driver. updateBacklog sets it and hasLongBacklog.
 	backlogDeadline deadline
 	hasLongBacklog  bool
@@ -87,7 +89,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
-	return target.appendRefusalCopyCall(target.appendEarlierUseCalls(calls))
+	return target.appendRefusalCopyCalls(target.appendEarlierUseCalls(calls))
 }
 
 func (l *link) finishCall(call *Call) {
@@ -128,6 +130,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	case len(call.earlierUseTasks) > 0:
 		call.isFinished = true
 		return d.handleEarlierUses(call, response)
+	case len(call.refusalCopies) > 0:
+		call.isFinished = true
+		return d.handleRefusalCopies(call, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

@@ -49,6 +49,8 @@ func (d *Driver) advanceUndecided(c *cycle) {
 	case c.hasEarlierUse:
 		// advanceAborted withdraws the cycle, so this reason is never published.
 		d.proposeDecision(c, proposal{kind: proposalAbort, reason: pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE})
+	case c.earlierUse != nil && c.earlierUse.copiedRefusal != reasonNone:
+		d.proposeDecision(c, proposal{kind: proposalAbort, reason: c.earlierUse.copiedRefusal})
 	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):

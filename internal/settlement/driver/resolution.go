@@ -143,7 +143,7 @@ func (d *Driver) isUnreachableRefusal(c *cycle) bool {
 		c.record.IsUnadmitted && c.answered[taskCancel] == 0 && d.selectUnavailableLegs(c) == c.allLegs
 }
 
-// endUnreservedCycle is advanceAborted for a cycle that has reserved nothing, and so needs no marker to be REFUSED.
+// endUnreservedCycle is advanceAborted for a cycle that has reserved nothing, and so needs no marker on its own ledgers.
 func (d *Driver) endUnreservedCycle(c *cycle) {
 	switch {
 	case c.record.HasOutcome():
@@ -156,7 +156,7 @@ func (d *Driver) endUnreservedCycle(c *cycle) {
 			c.earlierUse = nil
 		}
 		d.flagIfOverdue(c, c.allLegs)
-	default:
+	case d.storeUnmarkedRefusal(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.Reason)
 	}
 }

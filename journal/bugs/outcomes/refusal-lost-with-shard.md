@@ -32,7 +32,7 @@ One run of each build on real processes, on a shared machine, with batches of 30
 back without an acceptance, which a real group does not serve. `TestRefusalWithoutALedgerIsReadFromTheOtherLedgers` and
 `TestLostRefusalIsRepeatedAfterAReuse` cover the gateway.
 
-## Still open
+## What no protocol can fix
 
 The ID counts as new if no ledger with a trace of it answers (`TestKnownIssueLostIDIsKnownWithoutAnyLedgerThatHasIt`). That includes a
 refusal by a shard that reached no ledger at all.
@@ -44,3 +44,16 @@ alike. The second must settle, because the other ledgers keep settling during on
 ## Later
 
 Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.
+
+## A refusal without any marker, again
+
+**Found by** a review of the known issues. Version 7 had dropped the copies, so the first symptom above had returned.
+
+**Fix.** Before the shard logs such a refusal, one available ledger outside the cycle stores its marker. The shard repeats that each second, on the next ledger, for at most 5 s. After a loss, a marker
+of the cycle's own content on another ledger aborts it with the marker's reason. Both use existing commands. Gateways need no change, because they already read a marker on any ledger as a refusal.
+
+**Not built.** A copy on every ledger would survive more faults, but multiplies the writes that follow a ledger's failure by 13.
+
+**Cost.** One commit more for a submitted cycle whose ledgers are all down, or have distant clocks. Found cycles and settlements are unchanged.
+
+**Tests.** `TestRefusalWithoutAnyOfItsLedgersSurvivesTheShardsLoss` and `TestLostCopyOfARefusalIsSentAgainBeforeTheOutcome`.
