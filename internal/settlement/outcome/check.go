@@ -35,7 +35,8 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 			return t.getAge(pending) < shardTimeout && t.getBinding(pending) != bindingOther
 		})
 	}
-	if len(due) == 0 {
+	now := t.environment.GetTime()
+	if due = slices.DeleteFunc(due, func(pending *waiter) bool { return now.Before(pending.refusalDueAt) }); len(due) == 0 {
 		return
 	}
 	ledgers := &ledgerRound{timeout: queryTimeout, ledgers: t.listReachableLedgers(ctx)}
@@ -167,10 +168,10 @@ func (t *Tracker) checkWithLedgers(
 	}
 	t.adoptRecordedOutcomes(ctx, ledgers, cycles, derivations...)
 	for index, pending := range waiters {
-		if derived := derivations[index]; derived.cycle.GetStatus().IsFinal() {
-			unrecorded.addWaiter(pending, derived)
-		} else {
+		if derived := derivations[index]; !derived.cycle.GetStatus().IsFinal() {
 			t.applyDerivation(pending, derived)
+		} else if !t.delayRefusal(pending, derived) {
+			unrecorded.addWaiter(pending, derived)
 		}
 	}
 }

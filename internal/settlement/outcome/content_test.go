@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/outcome"
@@ -184,6 +185,24 @@ func TestKnownIssueRepetitionOfACycleOfVersion6IsAnsweredAfterALostDigest(t *tes
 	knownissue.ExpectFailure(t, "has answer="+answerUnavailable, compareAnswers(answerRefunded, newIsolatedGateway(t, cluster).submitCycle(original)))
 }
 
+// The second gateway reaches every group. The reuse follows the refusal's answer at once.
+func TestReuseOnUnmarkedLedgersAfterARefusalIsAConflict(t *testing.T) {
+	t.Parallel()
+	runInVersions(t, func(t *testing.T, cluster *sim.Cluster) {
+		isolated, connected := newIsolatedGateway(t, cluster, 3, 4), newGateway(t, cluster)
+		original, reuse := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4)
+		received := isolated.startSubmissions(original)
+		for range answerTimeout / (2 * outcome.CheckInterval) {
+			connected.runFor(outcome.CheckInterval)
+			if isolated.runFor(outcome.CheckInterval); len(received.results) > 0 {
+				break
+			}
+		}
+		require.NoError(t, compareAnswers(answerDerivedRefusal, describeResult(isolated.waitForAnswer(received))))
+		connected.requireAnswer(reuse, answerConflict)
+	})
+}
+
 // See journal/bugs/outcomes/reuse-overtakes-refusal.md for the proof that this test cannot pass.
 func TestKnownIssueReuseOnUnmarkedLedgersIsAConflict(t *testing.T) {
 	cluster, _ := prepareRefusal(t, 3, 4)
@@ -191,6 +210,12 @@ func TestKnownIssueReuseOnUnmarkedLedgersIsAConflict(t *testing.T) {
 	g.unreachableLedgers = []uint32{1, 2}
 	answer := g.submitCycle(preparePair(cluster, "cycle", 3, 4))
 	knownissue.ExpectFailure(t, "has answer="+answerSettled, compareAnswers(answerConflict, answer))
+}
+
+func TestKnownIssueReuseOfAnUnloggedRefusalIsAConflict(t *testing.T) {
+	cluster, original := prepareRefusal(t)
+	answer := newIsolatedGateway(t, cluster).submitCycle(halveAmount(original))
+	knownissue.ExpectFailure(t, "has answer="+answerDerivedRefusal, compareAnswers(answerConflict, answer))
 }
 
 // See journal/bugs/outcomes/one-id-two-verdicts.md for the proof that this test cannot pass.

@@ -15,7 +15,8 @@
 // has not seen the submission. It then copies the refusal to the cycle's other ledgers, or to every reachable ledger if
 // none has an attempt, so that no reuse of the ID can reserve there. A ledger keeps such a marker for each content, for
 // id_retention. The cycle's ledgers also keep the submission until some gateway has had the shard log its refusal, with
-// the reason COORDINATOR_UNAVAILABLE.
+// the reason COORDINATOR_UNAVAILABLE. If a ledger is left without the marker, the answer waits 3 s, in which every gateway
+// collects that submission, and so sends it to the shard ahead of any reuse.
 //
 // # After a shard's loss
 //

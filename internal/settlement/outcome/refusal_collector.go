@@ -2,6 +2,7 @@ package outcome
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -9,6 +10,9 @@ import (
 
 // CollectInterval is the pause between calls of Tracker.CollectRefusals.
 const CollectInterval = time.Second
+
+// maxCollectionDelay is the time between the starts of two calls of Tracker.CollectRefusals while groups are silent.
+const maxCollectionDelay = CollectInterval + 2*probeTimeout
 
 // refusalPage is the part of one ledger's unlogged refusals that a Tracker has taken and not yet confirmed.
 type refusalPage struct {
@@ -70,4 +74,21 @@ func (t *Tracker) hasUnloggedRefusal(submissionIDs map[string]bool) bool {
 		}
 	}
 	return false
+}
+
+// delayRefusal reports whether the waiter's answer must await maxCollectionDelay, because it is a refusal that the shard
+// may not know and a ledger has no marker. A reuse of the ID could settle there, unless its gateway has collected the refusal.
+func (t *Tracker) delayRefusal(pending *waiter, derived *derivation) (isDelayed bool) {
+	isUnmarked := func(ledger uint32) bool {
+		return derived.views[ledger].Record.GetRefusal() == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	}
+	if derived.cycle.Status != statusRefused || derived.isUsed || derived.binding != bindingUnknown ||
+		!pending.refusalDueAt.IsZero() || !slices.ContainsFunc(t.ledgers, isUnmarked) {
+		return false
+	}
+	pending.refusalDueAt = t.environment.GetTime().Add(maxCollectionDelay)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.requestCheckLocked(pending)
+	return true
 }

@@ -37,6 +37,8 @@ type waiter struct {
 	resources resourceKeys
 	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
 	isUndecidedOnLedgers bool
+	// refusalDueAt is zero unless delayRefusal has delayed the answer. Only CheckWaiters uses it.
+	refusalDueAt time.Time
 
 	// The tracker's mutex guards the other fields.
 

@@ -34,3 +34,38 @@ the same markers. Also, the reuse had still settled under the ID.
 **Cost.** One query of each ledger for such a refusal. `ID_CONFLICT` for a cycle in flight comes with that cycle's reveal or outcome.
 
 **Tests.** `withdrawal_test.go` in `internal/settlement/outcome`.
+
+## A reuse that settled beside a reachable marker
+
+**Found by** a review of the proof above. It covers only a complete partition.
+
+**Symptom.** A gateway reached neither the shard nor ledgers 3 and 4, and answered `REFUSED`. A reuse on those two, sent at once through a gateway that reached every group, was `SETTLED`.
+
+**Cause.** Gateways collect such refusals from the ledgers once a second, and the answer did not wait for that.
+
+**Fix.** If any ledger of the cluster lacks the marker, the answer waits 3 s, which is the longest interval between two collections. Each gateway that hears a marked ledger then has the refusal, and
+sends it to the shard ahead of the reuse. A reuse that is sent before the answer is concurrent, and may count as the first use, as in [the other proof](one-id-two-verdicts.md#what-no-protocol-can-fix).
+
+**Not built.** Waiting for the ledger's confirmation that the shard has logged the refusal needs the same timeout, because the shard may be down. Having the shard read every ledger for each submitted cycle
+would cost every cycle a read of 14 groups.
+
+**Cost.** While a gateway reaches neither a shard nor some ledger, each of its refusals takes 3 s longer and one more read of the ledgers. With every ledger reachable, nothing changes.
+
+**Test.** `TestReuseOnUnmarkedLedgersAfterARefusalIsAConflict`.
+
+## What no protocol can fix
+
+In the complete partition, the far side holds the same state as if the first use did not exist, so it cannot answer `ID_CONFLICT`. Two outcomes are avoided only if one side gives up:
+
+| Side | What it would break |
+|---|---|
+| The refusing gateway gives no outcome without a majority of the ledgers | The brief's bound on every outcome |
+| The shard settles no submitted cycle while any ledger is unheard | One ledger's outage would stop the 13 others |
+
+Each content keeps its own outcome, and only the one that was reported as `SETTLED` moves money.
+
+## Still open
+
+A reuse on a marked ledger is `REFUSED` instead of `ID_CONFLICT` until the shard has logged the first refusal (`TestKnownIssueReuseOfAnUnloggedRefusalIsAConflict`). A marker of other content does not prove
+that its content was first: two concurrent uses can each meet the other's marker, and the shard may later bind the ID to either. A gateway that answered `ID_CONFLICT` for that one would be contradicted. A gateway
+whose collector has not yet run when the 3 s end, because it is paused or has a backlog of over 100,000 refusals, counts as cut off from the marked ledgers.
