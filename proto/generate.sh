@@ -25,7 +25,7 @@ done
 buf generate
 # Services that are called a few times a second use the standard encoders.
 buf generate --template buf.gen.vtproto.yaml --exclude-path cervane/v1/admin.proto --exclude-path cervane/v1/backup.proto \
-  --exclude-path cervane/v1/machines.proto --exclude-path cervane/v1/day_store.proto
+  --exclude-path cervane/v1/machines.proto --exclude-path cervane/v1/day_store.proto --exclude-path cervane/v1/revocations.proto
 # The public API is served with Connect, and the services between nodes with gRPC.
 buf generate --template buf.gen.grpc.yaml --exclude-path cervane/v1/api.proto
 if [ -f cervane/v1/api.proto ]; then

@@ -69,6 +69,8 @@ type Config struct {
 	GetDayStore func() pb.DayStoreServiceClient
 	// GetShortageCause is that of groupclient.Config.
 	GetShortageCause func(ledger uint32) string
+	// ListOtherGateways is that of tokens.Config.
+	ListOtherGateways func() []pb.RevocationServiceClient
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.
@@ -150,6 +152,7 @@ func New(config Config) (*Gateway, error) {
 	g.actionService = actions.NewService(groups, g.members, pageTokens)
 	g.tokenService = tokens.NewService(tokens.Config{
 		Issuer: config.TokenIssuer, Verifier: config.TokenVerifier, GetSettings: config.GetSettings, Logger: config.Logger,
+		ListOtherGateways: config.ListOtherGateways,
 	}, groups, g.members, g.actionService)
 	g.readiness = readiness.NewMonitor(g.GetLastAnsweredPoll, config.hasOtherGateway, config.Logger)
 	g.memberService = members.NewService(groups, g.members, g.tokenService, config.Logger)

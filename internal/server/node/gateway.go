@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/console"
 	"github.com/cervane/cervane/internal/server/gateway"
+	"github.com/cervane/cervane/internal/server/gateway/tokens"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -36,6 +37,7 @@ func startGateway(e *Environment) error {
 
 		ReadMachineReport: e.readMachineReport,
 		GetDayStore:       e.getDayStore,
+		ListOtherGateways: e.listOtherGateways,
 		GetShortageCause:  e.watchShortages(),
 	}
 	for _, connection := range e.GetFinderConnections() {
@@ -50,6 +52,7 @@ func startGateway(e *Environment) error {
 	if err != nil {
 		return err
 	}
+	pb.RegisterRevocationServiceServer(e.Server, tokens.RevocationServer{Fetch: service.FetchRevocations})
 	listener, err := e.ListenAPI()
 	if err != nil {
 		return err
@@ -63,6 +66,15 @@ func startGateway(e *Environment) error {
 		return service.Serve(ctx, listener, e.Credentials.NewAPIServerConfig())
 	})
 	return nil
+}
+
+func (e *Environment) listOtherGateways() (clients []pb.RevocationServiceClient) {
+	for _, node := range e.network.GetCluster().ListNodes(config.RoleGateway, 0) {
+		if node.ID != e.ID {
+			clients = append(clients, pb.NewRevocationServiceClient(e.network.GetConnection(node.ID)))
+		}
+	}
+	return clients
 }
 
 // getDayStore returns nil if the cluster has no log archive.

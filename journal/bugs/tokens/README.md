@@ -12,6 +12,7 @@
 - [An abandoned revocation ended the replacement token](late-member-revocation.md)
 - [A removed member kept a token from a fast clock](removal-without-token-list.md)
 - [A revoked token kept moving funds beyond a partition](revocation-across-partition.md) (known issue)
+- [A confirmed revocation did not act on the other gateways](revocation-awaits-poll.md)
 - [A revocation by a fast clock locked a member out](revocation-by-fast-clock.md)
 - [A revocation's cutoff depended on the clocks](revocation-cutoff-clocks.md)
 - [A revocation left tokens valid](revocation-gaps.md)

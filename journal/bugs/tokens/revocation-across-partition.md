@@ -14,6 +14,8 @@ The first fix also admitted ordinary posts; a second test emptied an account wit
 
 **Cost.** While over half of the initial ledgers are down, posts, deposits, transfers, payments and changes of debts on the others are `UNAVAILABLE`.
 
-**Left.** On the far side the token can still read and lock legs, until the partition ends.
+**Left.** On the far side the token can still read and lock legs, until the partition ends (`TestKnownIssueRevokedTokenReadsNothingBeyondAPartition`).
+That side holds the same as if the other ledgers had stopped and nothing were revoked. An honest member must then still read, lock and claim its legs, so no design refuses those. Its other reads could be refused, but
+a member would then see no balance on a running ledger whenever over half of the others are down.
 
 **Test.** `TestGatewayThatHearsUnderHalfOfTheLedgersMovesNoFunds`.

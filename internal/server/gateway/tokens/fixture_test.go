@@ -40,6 +40,18 @@ type gatewayPair struct {
 	operators                    [2]serviceClient
 	issuer                       *auth.TokenIssuer
 	ledgerFilter, registryFilter groupFilter
+	// areConnected makes each gateway announce its revocations to the other.
+	areConnected bool
+}
+
+// directPeer is a pb.RevocationServiceClient without a connection.
+type directPeer struct{ gateway *gateway.Gateway }
+
+func (p directPeer) ReadRevocations(ctx context.Context, request *pb.ReadRevocationsRequest, _ ...grpc.CallOption) (*pb.ReadRevocationsResponse, error) {
+	if err := p.gateway.FetchRevocations(ctx, request.Ledgers); err != nil {
+		return nil, err
+	}
+	return &pb.ReadRevocationsResponse{}, nil
 }
 
 // groupFilter changes the connection to a group.
@@ -118,6 +130,12 @@ func startGatewayPairInVersion(t *testing.T, version uint32) (context.Context, *
 			GetSettings: func() *config.Settings { return &settings }, ReadLedgerCount: func() int { return 1 },
 			Ledgers: []*replica.Client{ledgerClient}, Shards: []*replica.Client{shard.Client},
 			TokenIssuer: issuer, TokenVerifier: verifier,
+			ListOtherGateways: func() []pb.RevocationServiceClient {
+				if !p.areConnected {
+					return nil
+				}
+				return []pb.RevocationServiceClient{directPeer{p.gateways[1-index]}}
+			},
 			Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})
 		require.NoError(t, err)

@@ -1,33 +1,36 @@
 package tokens_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
-
-	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// The second gateway's last poll is recent, and precedes the revocation.
-func TestKnownIssueRevocationActsAtOnceOnEveryGateway(t *testing.T) {
+// Stopped nodes stand for the two sides of a partition: ledger 3 and the restarted gateway never hear the other ledgers.
+func TestKnownIssueRevokedTokenReadsNothingBeyondAPartition(t *testing.T) {
 	t.Parallel()
-	ctx, p := startGatewayPair(t)
-	p.depositFunds(ctx, t, "first")
-	issued, err := p.operators[0].IssueToken(ctx, newIssueRequest("alice"))
-	require.NoError(t, err)
-	require.NoError(t, p.revokeAlice(ctx, 0, false))
-	withdrawal := &pb.FundsRequest{Ledger: 1, Participant: "alice", Amount: 5, RequestId: "withdrawal"}
-	err = apitest.GetError(p.newTokenClient(1, issued.Token).Withdraw(ctx, withdrawal))
-	if err == nil {
-		err = errors.New("a revoked token has withdrawn funds")
-	} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
-		err = nil
+	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
+	f.ApplyWrites(t, apitest.NewDeposit(3, "alice", "wire", 5))
+	token := f.IssueParticipantToken("alice")
+	restartLedger := f.KillNodes("ledger/3")
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
+	restartGateway := f.KillNodes("gateway-1")
+	f.KillNodes("ledger/1")
+	f.KillNodes("ledger/2")
+	restartLedger()
+	restartGateway()
+	key := &pb.GetAccountRequest{Ledger: 3, Participant: "alice"}
+	clustertest.WaitUntil(t, func() error { return apitest.GetError(f.Operator.GetAccount(ctx, key)) })
+	var failure error
+	if account, err := f.Operator.WithToken(token).GetAccount(ctx, key); err == nil {
+		failure = fmt.Errorf("a revoked token has read balance=%d", account.Balance)
 	}
-	knownissue.ExpectFailure(t, "has withdrawn funds", err)
+	knownissue.ExpectFailure(t, "has read balance=5", failure)
 }
 
 func TestKnownIssueGatewayWithoutLedgersReadsCyclesFromTheirShard(t *testing.T) {

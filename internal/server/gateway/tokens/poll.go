@@ -22,7 +22,7 @@ import (
 
 const (
 	pollInterval = 500 * time.Millisecond
-	// revocationDelay is the promised time after which another gateway's revocation acts on this one.
+	// revocationDelay is the time for which a gateway trusts a poll, and so for which a revocation awaits a silent gateway.
 	revocationDelay = pollInterval + 2*groupclient.ProbeTimeout
 	// maxSlowPolls lets a poll of one page start in every pollInterval.
 	maxSlowPolls = int64(revocationDelay/pollInterval) + 1

@@ -126,8 +126,8 @@ func newUncheckedError(field string, lookupError *pb.Error) *pb.Error {
 		"the revocation is in effect, but %s may be mistyped, which only the registry can tell: %s", field, lookupError.Message)
 }
 
-// storeRevocation is replicator.storeEntries. With sendsAction, it also waits for the registry to list the action of the
-// first entry. That may fail or be omitted, because each gateway that has the entry also queues its action.
+// storeRevocation is replicator.storeEntries and announceRevocation. With sendsAction, it also waits for the registry to list the
+// action of the first entry. That may fail or be omitted, because each gateway that has the entry also queues its action.
 func (s *Service) storeRevocation(
 	ctx context.Context, entries []*pb.RevokedToken, participant string, sendsAction bool,
 ) (unreachableLedgers []uint32, _ *pb.Error) {
@@ -138,7 +138,11 @@ func (s *Service) storeRevocation(
 		tasks.Go(func() { _ = s.actions.SendActions(context.WithoutCancel(ctx), buildActionBatch(entries[0])) })
 	}
 	access.LogAction(ctx, s.config.Logger, "token revoked", "revocation_id", entries[0].TokenId, "participant", participant)
-	return s.replicator.storeEntries(entries, participant)
+	unreachableLedgers, err := s.replicator.storeEntries(entries, participant)
+	if err == nil {
+		s.announceRevocation(unreachableLedgers)
+	}
+	return unreachableLedgers, err
 }
 
 // revokeProvisionally is storeRevocation for a call that AdmitWrites has refused. It returns the call's error.

@@ -4,7 +4,7 @@
 // ledgers that lack it. A token is revoked by its ID, or with all tokens of its member: a participant's token is valid
 // only in the epoch of its issue, and a member's revocation begins the next epoch. Issues and revocations read and
 // write a quorum of the ledgers, so a confirmed revocation covers every earlier token without any clock.
-// See journal/decisions/token-epochs.md.
+// It is confirmed only when it acts on every gateway. See journal/decisions/token-epochs.md.
 package tokens
 
 import (
@@ -29,7 +29,9 @@ type Config struct {
 	Issuer      *auth.TokenIssuer
 	Verifier    *auth.TokenVerifier
 	GetSettings func() *config.Settings
-	Logger      *slog.Logger
+	// ListOtherGateways returns a client of each other gateway in the latest cluster file.
+	ListOtherGateways func() []pb.RevocationServiceClient
+	Logger            *slog.Logger
 }
 
 // Service authenticates calls, and implements the methods of ClearingService that concern tokens.
