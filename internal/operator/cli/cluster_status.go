@@ -112,7 +112,7 @@ func pollUntilReady(ctx context.Context, access *cluster.Access, timeout time.Du
 }
 
 func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, notReadyCount int) {
-	rows, notReadyCount = buildNodeRows(access.Config.Nodes, access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs()))
+	rows, notReadyCount = buildNodeRows(access.Config.Nodes, access.GetStatusesWithSuspended(ctx, access.Config.Settings.ListNodeIDs()))
 	for index := range rows {
 		rows[index].Site = access.Config.GetSite(rows[index].Name)
 	}

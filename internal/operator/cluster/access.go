@@ -195,11 +195,18 @@ func (a *Access) SetFaultState(ctx context.Context, id config.NodeID, state *pb.
 	return nil
 }
 
-// GetNodeStatuses returns the status of each of the nodes that answers.
+// GetNodeStatuses returns the status of each of the nodes that runs and answers.
 func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	return machines.GetNodeStatuses(ctx, a.network, ids)
+}
+
+// GetStatusesWithSuspended is GetNodeStatuses with the nodes whose disk is full.
+func (a *Access) GetStatusesWithSuspended(ctx context.Context, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return machines.GetStatusesWithSuspended(ctx, a.network, ids)
 }
 
 // WaitUntilReady returns when each of the nodes, or of all nodes if there are
@@ -212,7 +219,7 @@ func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error
 	reasons := map[config.NodeID]string{}
 	var previousIDs []config.NodeID
 	for {
-		statuses := a.GetNodeStatuses(ctx, ids)
+		statuses := a.GetStatusesWithSuspended(ctx, ids)
 		var pendingIDs []config.NodeID
 		for _, id := range ids {
 			if status := statuses[id]; status == nil || status.NotReadyReason != "" {

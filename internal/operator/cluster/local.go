@@ -52,8 +52,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Crash is an exit of a node that no fault or shutdown asked for. A node also
-// exits by design when its disk is full; it is restarted in either case.
+// Crash is an exit of a node that no fault or shutdown asked for. It is restarted.
 type Crash struct {
 	Node      config.NodeID
 	Cause     error
@@ -187,7 +186,7 @@ func (l *Local) serveFaults() error {
 }
 
 func (l *Local) recordCrash(crash Crash) {
-	// An injected full disk ends a node by design, also while other nodes are still starting.
+	// An injected fault may end a node by design, also while other nodes are still starting.
 	if !l.getProcess(crash.Node).HasFaultState() {
 		l.failStart(crash)
 	}

@@ -22,7 +22,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -315,23 +314,22 @@ func TestFaultWithoutALeaderReportsATimeout(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNodeWithAFullDiskKeepsRunning(t *testing.T) {
+func TestNodeWithAFullDiskKeepsRunning(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
 	id := config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
-	started.InjectFault(fault.Fault{Action: fault.ActionDiskFull, Target: "ledger/1"})
-	var failure error
-	clustertest.WaitUntil(t, func() error {
-		for _, crash := range started.GetCrashes() {
-			if crash.Node == id {
-				failure = crash
-				return nil
-			}
-		}
-		if reason := getNodeStatus(t, started.Access, id).GetNotReadyReason(); !strings.Contains(reason, "disk is full") {
-			return fmt.Errorf("%s has not_ready_reason=%q, expected a full disk or an exit", id, reason)
-		}
-		return nil
-	})
-	knownissue.ExpectFailure(t, "exited", failure)
+	_, end := started.InjectFault(fault.Fault{Action: fault.ActionDiskFull, Target: "ledger/1"})
+	clustertest.WaitUntil(t, func() error { return checkSuspended(t, started.Access, id) })
+	end()
+	started.RequireReady()
+	if crashes := started.GetCrashes(); len(crashes) > 0 {
+		t.Errorf("crashes=%v, expected none", crashes)
+	}
+}
+
+func checkSuspended(t *testing.T, access *cluster.Access, id config.NodeID) error {
+	if reason := access.GetStatusesWithSuspended(t.Context(), []config.NodeID{id})[id].GetNotReadyReason(); !strings.Contains(reason, "disk is full") {
+		return fmt.Errorf("%s has not_ready_reason=%q, expected a full disk", id, reason)
+	}
+	return nil
 }

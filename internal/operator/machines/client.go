@@ -268,6 +268,15 @@ func (c *Client) DeliverState(ctx context.Context, view *View, report *pb.Machin
 	}
 }
 
+// SendIntactGroups permits the machines hosts to delete their expired data of the groups with names.
+func (c *Client) SendIntactGroups(ctx context.Context, state *State, hosts, names []string) error {
+	request := &pb.InstallFilesRequest{ChangeId: state.GetChangeID(), IntactGroups: names}
+	return errors.Join(concurrent.MapItems(hosts, func(host string) error {
+		_, err := callMachine(ctx, c, state.GetEndpoint(host), writeTimeout, request, pb.MachineServiceClient.InstallFiles)
+		return err
+	})...)
+}
+
 // PushState delivers the stored state to the machines that have answered in an earlier view, without waiting for a poll.
 func (c *Client) PushState(ctx context.Context, earlier *View) {
 	c.DeliverState(ctx, &View{State: c.store.GetState(), Statuses: maps.Clone(earlier.Statuses)}, nil)
@@ -346,8 +355,16 @@ type NodeConnector interface {
 	GetConnection(config.NodeID) *grpc.ClientConn
 }
 
-// GetNodeStatuses returns the status of each of the nodes that answers before ctx ends.
+// GetNodeStatuses returns the status of each of the nodes that runs, and answers before ctx ends. A suspended node
+// counts as down, because its status would be taken for that of an empty disk.
 func GetNodeStatuses(ctx context.Context, network NodeConnector, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
+	statuses := GetStatusesWithSuspended(ctx, network, ids)
+	maps.DeleteFunc(statuses, func(_ config.NodeID, nodeStatus *pb.NodeStatus) bool { return nodeStatus.IsSuspended })
+	return statuses
+}
+
+// GetStatusesWithSuspended is GetNodeStatuses with the nodes whose disk is full.
+func GetStatusesWithSuspended(ctx context.Context, network NodeConnector, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
 	answers := concurrent.MapItems(ids, func(id config.NodeID) *pb.NodeStatus {
 		nodeStatus, _ := pb.NewAdminServiceClient(network.GetConnection(id)).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
 		return nodeStatus

@@ -1,6 +1,7 @@
 package machines
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net"
@@ -20,6 +21,9 @@ func (v *View) BuildReport() *pb.MachineReport {
 		info := &pb.MachineInfo{
 			Host: host, Site: machine.Site, NodeCount: uint32(len(state.Cluster.ListNodesOn(host))), Failure: v.Statuses[host].GetFailure(),
 			Voter: slices.Contains(state.ListVoters(), host), Controller: slices.Contains(state.ListControllers(), host),
+		}
+		if v.Statuses[host].GetIsDiskFull() {
+			info.Failure = cmp.Or(info.Failure, "its disk is full")
 		}
 		switch {
 		case !state.HasJoined(host):

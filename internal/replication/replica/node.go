@@ -244,7 +244,11 @@ func (n *Node) quarantineIfCorrupt(err error) bool {
 	if !errors.Is(err, storage.ErrCorrupt) || len(n.config.Members) == 1 || !n.mayQuarantine(err) {
 		return false
 	}
-	quarantineErr := storage.Quarantine(n.config.getStorageOptions())
+	quarantine := storage.QuarantineDamaged
+	if errors.Is(err, core.ErrContradicted) {
+		quarantine = storage.Quarantine
+	}
+	quarantineErr := quarantine(n.config.getStorageOptions())
 	n.config.Logger.Error("data directory is corrupt", "directory", n.config.Directory, "error", err,
 		"is_quarantined", quarantineErr == nil, "quarantine_error", quarantineErr)
 	return quarantineErr == nil
@@ -389,6 +393,12 @@ func (n *Node) GetStatus() *pb.MemberStatus {
 	n.addRebuildStatus(status)
 	status.AwaitsBootstrap = n.awaitsBootstrap()
 	return status
+}
+
+// GetStateFileBytes returns the size of the state in the latest snapshot.
+func (n *Node) GetStateFileBytes() int64 {
+	_, stateFileBytes := n.store.GetWriteVolume()
+	return stateFileBytes
 }
 
 // GetTimeMS estimates the group's clock now.

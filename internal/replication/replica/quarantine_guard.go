@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -30,6 +32,24 @@ func (n *Node) mayQuarantine(err error) bool {
 	n.config.Logger.Error("data directory is unreadable, and stays because it may hold the last copy of a commit",
 		"directory", n.config.Directory, "error", err, "member_ids_without_data", missingIDs)
 	return false
+}
+
+// RemoveObsoleteQuarantine deletes one quarantine of damaged files from before expiry, if its commits are on every member.
+func (n *Node) RemoveObsoleteQuarantine(expiry time.Time) error {
+	path, err := storage.RemoveDamagedQuarantine(n.config.getStorageOptions(), expiry, n.isGroupIntact)
+	if path != "" && err == nil {
+		n.config.Logger.Info("deleted an obsolete quarantine", "directory", path)
+	}
+	return err
+}
+
+// isGroupIntact reports whether every member has caught up with a leader, and the group has never lost a commit.
+func (n *Node) isGroupIntact() bool {
+	statuses := n.fetchPeerStatuses()
+	statuses[n.config.MemberID-1] = n.GetStatus()
+	return n.ctx.Err() == nil && !slices.ContainsFunc(statuses, func(status *pb.MemberStatus) bool {
+		return status.GetLeaderId() == 0 || status.Fenced || status.DataLoss != "" || len(status.AcceptedLosses) > 0
+	})
 }
 
 // isLogArchived reports whether the log archive's copy is at least as complete as the member's log, in Raft's order.

@@ -2,15 +2,18 @@ package replica
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -91,6 +94,41 @@ func TestCorruptReplicaIsQuarantinedWhileAThirdIsDown(t *testing.T) {
 	if !storage.HasQuarantine(corrupt.config.getStorageOptions()) {
 		t.Error("the follower has kept its corrupt data, although the leader has every entry")
 	}
+}
+
+func TestOnlyAnExpiredQuarantineOfDamagedFilesIsDeletedInAnIntactGroup(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, nil)
+	g.addKey("first")
+	member := g.members[0]
+	for _, cause := range []error{core.ErrContradicted, storage.ErrCorrupt} {
+		member.node.stopIfCorrupt(cause)
+		<-member.node.Done()
+		member.node = nil
+		member.server.Stop()
+		g.startMember(member)
+		g.waitUntilCaughtUp()
+	}
+	expectQuarantines := func(expiry time.Time, expected ...string) {
+		t.Helper()
+		for range 2 {
+			requireNoError(t, member.node.RemoveObsoleteQuarantine(expiry))
+		}
+		names, _ := fs.Glob(os.DirFS(member.directory), "[qd]*")
+		if !slices.Equal(names, expected) {
+			t.Errorf("names=%v, expected %v", names, expected)
+		}
+	}
+	expectQuarantines(time.Now().Add(-time.Hour), "quarantine", "quarantine-1")
+	g.killMember(g.members[1])
+	expectQuarantines(time.Now(), "quarantine", "quarantine-1")
+	g.startMember(g.members[1])
+	for deadline := time.Now().Add(time.Minute); member.node.RemoveObsoleteQuarantine(time.Now()) == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(member.directory, "quarantine")); err != nil {
+			break
+		}
+	}
+	expectQuarantines(time.Now(), "quarantine-1")
 }
 
 func TestOnlyACompleteUnfencedLogIsAServingCopy(t *testing.T) {

@@ -34,6 +34,9 @@ func (e *Environment) registerAdminServices() {
 
 // getReadiness returns why the node cannot do its job now, or nil.
 func (e *Environment) getReadiness() error {
+	if e.suspension != nil {
+		return e.suspension
+	}
 	if !e.isStarted.Load() {
 		return errStarting
 	}
@@ -84,6 +87,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		ResidentBytes:          getResidentBytes(),
 		CredentialsFingerprint: e.Credentials.GetFingerprint(),
 		SupportedVersion:       machine.NewestVersion,
+		IsSuspended:            e.suspension != nil,
 		Stages:                 e.listStages(),
 		FileSettings:           e.settings.listFileValues(),
 	}

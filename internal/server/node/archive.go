@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -85,12 +84,9 @@ func removeMovedGroups(store *archivestore.Store, settings config.Settings, ownI
 func (e *Environment) openArchiveStore(clock *logarchive.Clock) (*archivestore.Store, error) {
 	device := disk.NewDeviceLoad(e.file.DataDirectory)
 	options := archivestore.Options{
-		Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: clock.GetTime,
+		FS: e.getFileSystem(), Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: clock.GetTime,
 		SnapshotLogBytes: archiveSnapshotFactor * int64(e.GetSettings().SnapshotBytes),
 		IsDeviceBusy:     func() bool { return device.IsBusy(time.Now()) },
-	}
-	if e.options.EnableFaults {
-		options.FS = e.options.Faults.WrapFileSystem(vfs.Default)
 	}
 	store, err := archivestore.Open(options)
 	if !errors.Is(err, storage.ErrCorrupt) {

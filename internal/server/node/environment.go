@@ -51,6 +51,8 @@ type Environment struct {
 	witness      *witness.Server
 	successors   *successorTracker
 	shortages    *shortage.Reporter
+	// suspension is nil unless the node's disk is full. It is set before the node serves.
+	suspension error
 	// entryTimes is empty unless the node is a ledger's replica, whose state lock guards it.
 	entryTimes entryTimes
 

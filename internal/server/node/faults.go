@@ -55,6 +55,13 @@ func (o Options) loadInitialFaults() error {
 	return nil
 }
 
+func (e *Environment) getFileSystem() vfs.FS {
+	if !e.options.EnableFaults {
+		return vfs.Default
+	}
+	return e.options.Faults.WrapFileSystem(vfs.Default)
+}
+
 func (e *Environment) getInjectedWatcherLag() time.Duration {
 	if !e.options.EnableFaults {
 		return 0

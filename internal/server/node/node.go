@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/version"
 	"github.com/cervane/cervane/internal/server/config"
@@ -68,9 +69,18 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.loadInitialFaults(); err != nil {
 		return err
 	}
-	for {
-		// A rebuilt or bootstrapped replica starts again in the same process, so that it needs no service manager.
-		if err := runEnvironment(ctx, options); !needsRestart(err) {
+	for retryDelay := minRetryDelay; ; {
+		startedAt := time.Now()
+		err := runEnvironment(ctx, options, (*Environment).startNode)
+		if cause := err; isDiskFull(cause) && ctx.Err() == nil {
+			if time.Since(startedAt) >= stableRunTime {
+				retryDelay = minRetryDelay
+			}
+			err = runEnvironment(ctx, options, func(e *Environment) error { return e.startSuspended(cause, retryDelay) })
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+		// A rebuilt, bootstrapped or resumed node starts again in the same process, so that it needs no service manager.
+		if !needsRestart(err) && !errors.Is(err, errResumed) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil
@@ -78,14 +88,14 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
-func runEnvironment(ctx context.Context, options Options) error {
+func runEnvironment(ctx context.Context, options Options, start func(*Environment) error) error {
 	environment, err := newEnvironment(ctx, options)
 	if err != nil {
 		return err
 	}
 	slog.SetDefault(environment.Logger)
 	environment.startRuntimeTuning()
-	if err := environment.startNode(); err != nil {
+	if err := start(environment); err != nil {
 		environment.cancel(err)
 	}
 	<-environment.ctx.Done()
@@ -138,6 +148,9 @@ func (e *Environment) startNode() error {
 	}
 	e.registerAdminServices()
 	e.serveShortages()
+	if e.replica != nil {
+		e.monitorDisk()
+	}
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
 	e.Go("save witnessed commits", e.witness.SavePeriodically)
@@ -157,6 +170,12 @@ func (e *Environment) serveEarlyCallsDuring(step func() error) error {
 	}
 	server := e.network.NewServer()
 	pb.RegisterWitnessServiceServer(server, e.witness)
+	defer e.startInterimServer(server, listener)()
+	return step()
+}
+
+// startInterimServer serves in place of the node's own server, with the injection of faults, until stop is called.
+func (e *Environment) startInterimServer(server *grpc.Server, listener net.Listener) (stop func()) {
 	if e.options.EnableFaults {
 		pb.RegisterFaultServiceServer(server, &faultServer{faults: e.options.Faults})
 	}
@@ -166,10 +185,10 @@ func (e *Environment) serveEarlyCallsDuring(step func() error) error {
 		// If Serve fails, the caller gets the error and retries.
 		_ = server.Serve(listener)
 	}()
-	err = step()
-	server.Stop()
-	<-served
-	return err
+	return func() {
+		server.Stop()
+		<-served
+	}
 }
 
 func (e *Environment) openListener(address string) (net.Listener, error) {

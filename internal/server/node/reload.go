@@ -75,7 +75,7 @@ func (e *Environment) reloadCluster() error {
 	}
 	e.successors.observeFile(cluster)
 	e.settings.observeFile(cluster.Settings)
-	if archive := e.connectToArchive(cluster.Settings); archive != nil {
+	if archive := e.connectToArchive(cluster.Settings); archive != nil && e.replica != nil {
 		e.replica.SetArchive(archive)
 	}
 	return nil

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -171,6 +169,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		MemberID:      uint64(e.ID.Member),
 		Members:       e.network.GetGroupConnections(e.ID.Role, e.ID.Group),
 		Directory:     config.GetReplicaDirectory(e.file.DataDirectory),
+		FS:            e.getFileSystem(),
 		StateMachine:  stateMachine,
 		Hooks:         hooks,
 		Identify:      identifyCaller,
@@ -198,9 +197,6 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		replicaConfig.ListWitnessedCommits, replicaConfig.OnWitnessedCommits = e.witness.ListCommits, e.witness.ObserveLoggedCommits
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
-	if e.options.EnableFaults {
-		replicaConfig.FS = e.options.Faults.WrapFileSystem(vfs.Default)
-	}
 	return replicaConfig
 }
 

@@ -44,7 +44,7 @@ func (r *Reporter) Set(resource, reason string) {
 	r.updateReport(func(report *pb.ShortageReport) {
 		switch wasShort := r.resources[resource]; {
 		case reason != "" && !wasShort:
-			r.logger.Warn("the node is short of a resource, so new debts, trades and accounts are refused", "resource", resource, "reason", reason)
+			r.logger.Warn("the node is short of a resource, so new debts, trades and accounts may be refused", "resource", resource, "reason", reason)
 			r.resources[resource] = true
 		case reason == "" && wasShort:
 			r.logger.Info("the shortage has ended", "resource", resource)

@@ -116,3 +116,38 @@ func TestReportOfASilentNodeExpires(t *testing.T) {
 		}
 	})
 }
+
+func TestDiskSpaceStopsWritesOnlyWithoutAHealthyMajority(t *testing.T) {
+	t.Parallel()
+	reports := map[rune]*pb.ShortageReport{'h': {}, 's': {Resources: []string{ResourceDisk}}}
+	// Each replica is healthy, short or unknown.
+	for replicas, isRefused := range map[string]bool{"hhs": false, "huu": false, "hss": true, "hus": true} {
+		var nodes []config.Node
+		for index := range replicas {
+			nodes = append(nodes, config.Node{ID: config.NodeID{Role: config.RoleLedger, Group: 1, Member: uint32(index + 1)}})
+		}
+		watcher := newTestWatcher(nil, nodes...)
+		for index, letter := range replicas {
+			watcher.storeReport(nodes[index].ID, reports[letter])
+		}
+		if cause := watcher.GetCause(1); (cause != "") != isRefused {
+			t.Errorf("replicas=%s: cause=%q, expected is_refused=%t", replicas, cause, isRefused)
+		}
+	}
+}
+
+func TestDiskReserveFollowsTheSizesOfDiskAndState(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		freeMiB, sizeMiB, stateMiB int64
+		wasShort, isShort          bool
+	}{
+		{0, 0, 0, false, false}, {127, 512, 0, false, true}, {1024, 8192, 0, false, false}, {1024, 8192, 0, true, true},
+		{2048, 1 << 20, 0, false, false}, {5000, 1 << 20, 1000, false, true},
+	} {
+		space := DiskSpace{FreeBytes: testCase.freeMiB << 20, SizeBytes: testCase.sizeMiB << 20}
+		if reason := space.DescribeShortage(testCase.stateMiB<<20, testCase.wasShort); (reason != "") != testCase.isShort {
+			t.Errorf("%+v: reason=%q", testCase, reason)
+		}
+	}
+}

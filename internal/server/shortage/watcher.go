@@ -117,6 +117,9 @@ func (w *Watcher) publishCauses() {
 	for _, node := range nodes {
 		report, cause := w.reports[node.ID], ""
 		for _, resource := range report.GetResources() {
+			if resource == ResourceDisk && w.hasMajorityWithDiskSpace(node.ID) {
+				continue
+			}
 			cause = fmt.Sprintf("node=%s is short of resource=%s", node.ID, resource)
 			counts[resource]++
 		}

@@ -19,6 +19,7 @@
 - [`cluster accept-loss` succeeded and left the group fenced](early-accept-loss.md)
 - [A node that restarts early in an upgrade cannot write](early-restart-during-upgrade.md)
 - [A follower whose reads hung made statements and lists fail](follower-with-hung-reads.md)
+- [A full disk ended a node, and nothing repaired it](full-disk.md)
 - [One disk from before an accepted loss fenced a healthy group](gap-before-accepted-loss.md)
 - [The handover skips an old member with network latency](handover-skips-lagging-member.md)
 - [A member with a hung disk was ready, and could block an election](hung-disk.md)

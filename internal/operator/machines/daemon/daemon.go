@@ -73,6 +73,7 @@ type daemon struct {
 	mayStartNodes  bool
 	missingSecrets []string
 	failure        string
+	disks          diskState
 
 	// incomingMoves holds the ID of each move whose copy a call is writing.
 	incomingMoves sync.Map

@@ -26,8 +26,8 @@ const (
 	nodeFileName       = "node.toml"
 	// certificateTermsFileName, beside a node file, holds the result of describeCertificateTerms for its certificate.
 	certificateTermsFileName = "certificate-terms"
-	// retiredDirectoryName, in the data directory, receives the data of each node that has left the machine. Only an
-	// operator deletes it, because it can become the last copy if the successor's group fails.
+	// retiredDirectoryName, in the data directory, receives the data of each node that has left the machine. It can
+	// become the last copy if the successor's group fails, so it stays until a controller has found that group intact.
 	retiredDirectoryName = "retired"
 	// unknownGeneration is that of a node without a certificate. The generation file then decides on its data.
 	unknownGeneration = ^uint32(0)
@@ -37,6 +37,8 @@ const (
 type managedNode struct {
 	directory  string
 	generation uint32
+	// dataDirectory is empty until the node file has been read.
+	dataDirectory string
 	// stop is nil unless the node runs.
 	stop func(isGraceful bool)
 	// request is nil unless the node needs a certificate.
@@ -70,6 +72,7 @@ func (d *daemon) reconcileLocked() {
 	} else if err == nil {
 		d.startCopiedNodes()
 	}
+	d.inspectDisksLocked()
 	failure := ""
 	if err != nil {
 		failure = err.Error()
@@ -207,7 +210,7 @@ func (d *daemon) retireData(dataDirectory string, keptGeneration []byte) error {
 		return ignoreAbsence(err)
 	}
 	retired := filepath.Join(filepath.Dir(dataDirectory), retiredDirectoryName,
-		filepath.Base(dataDirectory)+time.Now().UTC().Format("-20060102T150405.000Z"))
+		filepath.Base(dataDirectory)+time.Now().UTC().Format(retiredTimeLayout))
 	d.Logger.Info("retiring a data directory", "directory", dataDirectory, "retired_directory", retired)
 	if err := os.MkdirAll(filepath.Dir(retired), 0o700); err != nil {
 		return err
@@ -235,6 +238,7 @@ func (d *daemon) followNode(state *machines.State, assigned config.Node, node *m
 	if err != nil {
 		return err
 	}
+	node.dataDirectory = file.DataDirectory
 	if node.stop == nil && node.copier == nil {
 		if err := d.prepareData(state, assigned, file.DataDirectory); err != nil {
 			return err
@@ -345,7 +349,7 @@ func (d *daemon) buildStatusLocked() *pb.MachineStatus {
 		HasAcceptedState:    d.vote.BaseChangeId == state.GetChangeID() && d.vote.AcceptedState != nil,
 		CertificateRequests: map[string][]byte{}, CredentialsFingerprints: map[string]string{},
 		Report: d.getRecentReport(), CopiedPhases: map[uint64]pb.MovePhase{}, MoveFailures: map[uint64]string{},
-		SupportedVersion: machine.NewestVersion,
+		SupportedVersion: machine.NewestVersion, IsDiskFull: d.disks.isFull, HasExpiredData: len(d.disks.expired) > 0,
 	}
 	for id, node := range d.nodes {
 		status.CredentialsFingerprints[id.String()] = node.fingerprint

@@ -149,6 +149,9 @@ func (d *daemon) InstallFiles(_ context.Context, request *pb.InstallFilesRequest
 		}
 		d.reconcileLocked()
 	}
+	if len(request.IntactGroups) > 0 && request.ChangeId == state.GetChangeID() && d.isMember(state) && d.ctx.Err() == nil {
+		d.deleteExpiredDataLocked(state, request.IntactGroups)
+	}
 	d.observeReport(request.Report)
 	return d.buildStatusLocked(), nil
 }

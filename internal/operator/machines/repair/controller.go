@@ -1,11 +1,12 @@
 // Package repair is the controller that runs in the daemon of each machine with the authority's key. It admits machines,
-// delivers the cluster state, replaces the nodes of dead machines, and moves those of drained ones.
+// delivers the cluster state, replaces the nodes of dead or full machines, and moves those of drained ones.
 //
 // Several controllers run at once and share nothing. Each bases a change on one version of the state, and the voters
 // decide one successor of that version. A controller stores no progress, so it can end at any moment.
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -49,6 +50,9 @@ type Controller struct {
 
 	lastPassAt  time.Time
 	silentSince map[string]time.Time
+	// fullSince has the machines whose disk is full.
+	fullSince           map[string]time.Time
+	deletionPermittedAt time.Time
 	// returnedAt has the time at which each machine that was silent has answered again.
 	returnedAt map[string]time.Time
 	// blockedReasons is that of the last plan.
@@ -93,7 +97,7 @@ func hasActiveMove(state *machines.State) bool {
 func (c *Controller) disconnect() {
 	c.client.Close()
 	c.closeNetwork()
-	c.silentSince = nil
+	c.silentSince, c.fullSince = nil, nil
 }
 
 func (c *Controller) closeNetwork() {
@@ -106,7 +110,7 @@ func (c *Controller) closeNetwork() {
 func (c *Controller) runPass(ctx context.Context) error {
 	startedAt := time.Now()
 	if startedAt.Sub(c.lastPassAt) > maxObservationAge {
-		c.silentSince = nil
+		c.silentSince, c.fullSince = nil, nil
 	}
 	c.lastPassAt = startedAt
 	ctx, cancel := context.WithTimeout(ctx, maxObservationAge)
@@ -131,7 +135,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 		c.silentSince = nil
 		return err
 	}
-	return c.applyPlan(ctx, observed)
+	return errors.Join(c.applyPlan(ctx, observed), c.permitDeletions(ctx, view))
 }
 
 func (c *Controller) buildReport(view *machines.View) *pb.MachineReport {
@@ -149,7 +153,7 @@ func (c *Controller) buildReport(view *machines.View) *pb.MachineReport {
 // observeCluster calls no node while every machine answers and no node is moving or catching up.
 func (c *Controller) observeCluster(ctx context.Context, view *machines.View) (observation, error) {
 	state := view.State
-	observed := observation{View: view, silenceByHost: map[string]time.Duration{}}
+	observed := observation{View: view, silenceByHost: map[string]time.Duration{}, fullTimeByHost: c.measureFullDisks(view)}
 	var silentHosts []string
 	needsNodes := len(state.Moves)+len(state.Replacements) > 0
 	for _, machine := range state.Cluster.ListMachines() {
@@ -157,7 +161,7 @@ func (c *Controller) observeCluster(ctx context.Context, view *machines.View) (o
 		if isSilent {
 			silentHosts = append(silentHosts, machine.Host)
 		}
-		needsNodes = needsNodes || (isSilent || machine.IsDrained) && len(state.Cluster.ListNodesOn(machine.Host)) > 0
+		needsNodes = needsNodes || (isSilent || machine.IsDrained || view.Statuses[machine.Host].GetIsDiskFull()) && len(state.Cluster.ListNodesOn(machine.Host)) > 0
 	}
 	var probes sync.WaitGroup
 	var isReached []bool
@@ -195,6 +199,18 @@ func (c *Controller) observeCluster(ctx context.Context, view *machines.View) (o
 	}
 	c.silentSince = silentSince
 	return observed, nil
+}
+
+func (c *Controller) measureFullDisks(view *machines.View) (fullTimeByHost map[string]time.Duration) {
+	fullSince, fullTimeByHost := map[string]time.Time{}, map[string]time.Duration{}
+	for host, status := range view.Statuses {
+		if status.GetIsDiskFull() {
+			fullSince[host] = cmp.Or(c.fullSince[host], time.Now())
+			fullTimeByHost[host] = time.Since(fullSince[host])
+		}
+	}
+	c.fullSince = fullSince
+	return fullTimeByHost
 }
 
 func (c *Controller) getNodeStatuses(ctx context.Context, state *machines.State) (map[config.NodeID]*pb.NodeStatus, error) {

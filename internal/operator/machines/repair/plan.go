@@ -20,6 +20,8 @@ type observation struct {
 	nodes map[config.NodeID]*pb.NodeStatus
 	// silenceByHost has each machine that no machine reaches, and none of whose nodes answers.
 	silenceByHost map[string]time.Duration
+	// fullTimeByHost has the time for which the disk of each such machine has been full.
+	fullTimeByHost map[string]time.Duration
 	// uptimeByHost has the time since its return for each machine that has been silent.
 	uptimeByHost map[string]time.Duration
 }
@@ -59,11 +61,16 @@ func (p *plan) blockMachine(host string, reason error) {
 }
 
 // planRepair gives the nodes of a dead machine successors on one spare in its site. Every site therefore keeps its number
-// of replicas, and a site that is lost or cut off, with its spares, is not repaired.
+// of replicas, and a site that is lost or cut off, with its spares, is not repaired. Of a machine with a full disk,
+// it replaces the nodes that have stopped.
 func (p *plan) planRepair(dead config.Machine) {
 	delay, nodes := p.State.Cluster.Settings.RepairDelay, p.State.Cluster.ListNodesOn(dead.Host)
-	silence, isSilent := p.silenceByHost[dead.Host]
-	if !isSilent || len(nodes) == 0 || delay == 0 || silence < delay {
+	fault, faultTime := "was dead", p.silenceByHost[dead.Host]
+	if fullTime, isFull := p.fullTimeByHost[dead.Host]; isFull {
+		fault, faultTime = "had a full disk", fullTime
+		nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return p.nodes[node.ID] != nil })
+	}
+	if len(nodes) == 0 || delay == 0 || faultTime < delay {
 		return
 	}
 	spare, err := p.chooseSpare(dead)
@@ -91,17 +98,17 @@ func (p *plan) planRepair(dead config.Machine) {
 	if len(names) == 0 {
 		return
 	}
-	if p.next.Machines[dead.Host].SuccessorHost = ""; len(names) < len(nodes) {
+	if p.next.Machines[dead.Host].SuccessorHost = ""; len(p.next.Cluster.ListNodesOn(dead.Host)) > 0 {
 		p.next.Machines[dead.Host].SuccessorHost = spare
 	}
 	p.isChanged, p.isRepair = true, true
-	p.addDescription("machine %s was dead for %s: replaced %s on %s", dead.Host, silence.Truncate(time.Second), strings.Join(names, " "), spare)
+	p.addDescription("machine %s %s for %s: replaced %s on %s", dead.Host, fault, faultTime.Truncate(time.Second), strings.Join(names, " "), spare)
 }
 
 // isAvailable reports whether machine can take a node now.
 func (p *plan) isAvailable(machine config.Machine) bool {
 	status := p.Statuses[machine.Host]
-	return p.State.HasJoined(machine.Host) && status != nil && status.Failure == "" && !machine.IsDrained
+	return p.State.HasJoined(machine.Host) && status != nil && status.Failure == "" && !status.IsDiskFull && !machine.IsDrained
 }
 
 // chooseSpare prefers the machine that has taken some of the nodes of dead before.

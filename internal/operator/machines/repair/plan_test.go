@@ -318,3 +318,40 @@ func TestDrainTakesOneSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairOfAFullDiskReplacesTheStoppedNodesOfHealthyGroups(t *testing.T) {
+	t.Parallel()
+	o := createObservation(t)
+	for _, name := range []string{"ledger-1-3", "ledger-2-3", "ledger-2-2"} {
+		delete(o.nodes, parseID(name))
+	}
+	for fullTime, expected := range map[time.Duration]string{time.Minute - 1: "", time.Minute: "ledger-1-3"} {
+		o.fullTimeByHost = map[string]time.Duration{"c1": fullTime}
+		if actual := listNodeNames(o.buildPlan().next, "c2"); actual != expected {
+			t.Errorf("the spare has %q after full_time=%s, expected %q", actual, fullTime, expected)
+		}
+	}
+	o.fullTimeByHost["c1"], o.Statuses["c2"].IsDiskFull = time.Minute, true
+	if actual := listNodeNames(o.buildPlan().next, "c2"); actual != "" {
+		t.Errorf("the full spare has %q, expected no node", actual)
+	}
+}
+
+func TestGroupThatMayNeedRetiredDataIsNotIntact(t *testing.T) {
+	t.Parallel()
+	id := parseID("ledger-1-2")
+	for name, change := range map[string]func(o observation){
+		"silent replica": func(o observation) { delete(o.nodes, id) },
+		"fenced replica": func(o observation) { o.nodes[id].NotReadyReason = "fenced" },
+		"accepted loss":  func(o observation) { o.nodes[id].AcceptedLosses = []*pb.AcceptedLoss{{}} },
+		"detached":       func(o observation) { o.nodes[id].Archive = &pb.ArchiveStatus{DetachmentReason: "silent"} },
+		"replacement":    func(o observation) { o.State.Replacements[id.String()] = &pb.Replacement{} },
+		"move":           func(o observation) { o.State.Moves[id.String()] = &pb.NodeMove{} },
+	} {
+		o := createObservation(t)
+		change(o)
+		if actual, expected := o.listIntactGroups(), []string{"ledger-2", "coordinator-1"}; !slices.Equal(actual, expected) {
+			t.Errorf("%s: intact_groups=%v, expected %v", name, actual, expected)
+		}
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -172,7 +171,7 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 		return
 	}
 	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
-		cause := storage.ErrCorrupt
+		cause := ErrContradicted
 		if !answer.GetIsFenced() && c.hasOtherTermID(answer) {
 			cause = ErrSupersededHistory
 		}

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -106,7 +105,7 @@ func (c *Core) resolveLogConflict(sender *peer, answer *pb.MemberReport) {
 	switch {
 	case !c.hasLogConflict(sender):
 	case !answer.GetIsFenced() && answer.GetTerm() == sender.conflict.leaderTerm:
-		c.err = fmt.Errorf("%s: %w", sender.describeLogConflict(), storage.ErrCorrupt)
+		c.err = fmt.Errorf("%s: %w", sender.describeLogConflict(), ErrContradicted)
 	case !answer.GetIsFenced() || answer.GetIncarnation() != sender.digest.incarnation:
 		// The peer's log may have been replaced. Otherwise its next append shows the conflict again.
 		sender.conflict = nil

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -304,7 +303,7 @@ func (c *Core) detectReplacedCommit(message *raftpb.Message) bool {
 		return false
 	}
 	c.err = fmt.Errorf("the leader has term=%d at index=%d, but this member has committed term=%d at index=%d: %w",
-		offered.term, offered.index, committed.term, committed.index, storage.ErrCorrupt)
+		offered.term, offered.index, committed.term, committed.index, ErrContradicted)
 	return true
 }
 

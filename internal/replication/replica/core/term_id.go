@@ -22,7 +22,10 @@ import (
 const maxTermStartCount = math.MaxUint16
 
 // ErrSupersededHistory stops a member whose group serves another history than that of the member's disk.
-var ErrSupersededHistory = fmt.Errorf("the group serves another history: %w", storage.ErrCorrupt)
+var ErrSupersededHistory = fmt.Errorf("the group serves another history: %w", ErrContradicted)
+
+// ErrContradicted is the storage.ErrCorrupt of readable data that differs from the group's.
+var ErrContradicted = fmt.Errorf("%w", storage.ErrCorrupt)
 
 // TermStart describes the first entry of a term that has machine.VersionTermIDs or later. It has a fixed size, for encoding/binary.
 type TermStart struct {

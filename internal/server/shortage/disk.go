@@ -1,0 +1,73 @@
+package shortage
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const (
+	// A disk with less than fullDiskBytes free cannot take a few more log segments.
+	fullDiskBytes = 64 << 20
+	// A disk's reserve is 1/diskReserveDivisor of its size, within these bounds. It is for the writes that end open debts.
+	minDiskReserveBytes, maxDiskReserveBytes = 2 * fullDiskBytes, 2 << 30
+	diskReserveDivisor                       = 8
+	// Before a snapshot frees space, the log grows by twice the state's size, and the new state is written beside the old.
+	stateReserveFactor = 3
+	// obsoleteDataRetention is the time that an operator has to examine a quarantined or retired directory.
+	obsoleteDataRetention = 24 * time.Hour
+)
+
+// DiskSpace describes a file system. A SizeBytes of 0 means that it is unknown, and then nothing is short.
+type DiskSpace struct{ FreeBytes, SizeBytes int64 }
+
+// ReadDiskSpace describes the file system of path, as far as this user may fill it.
+func ReadDiskSpace(path string) DiskSpace {
+	var status syscall.Statfs_t
+	if syscall.Statfs(path, &status) != nil {
+		return DiskSpace{}
+	}
+	return DiskSpace{FreeBytes: int64(status.Bavail * uint64(status.Bsize)), SizeBytes: int64(status.Blocks * uint64(status.Bsize))}
+}
+
+// IsFull reports whether a node cannot run on the disk.
+func (s DiskSpace) IsFull() bool { return s.SizeBytes > 0 && s.FreeBytes < fullDiskBytes }
+
+// DescribeShortage returns the reason for Reporter.Set of a replica whose snapshot has stateBytes.
+func (s DiskSpace) DescribeShortage(stateBytes int64, wasShort bool) string {
+	requiredBytes := min(max(s.SizeBytes/diskReserveDivisor, minDiskReserveBytes), maxDiskReserveBytes) + stateReserveFactor*stateBytes
+	if wasShort {
+		requiredBytes += requiredBytes / hysteresisDivisor
+	}
+	if s.SizeBytes == 0 || s.FreeBytes >= requiredBytes {
+		return ""
+	}
+	return fmt.Sprintf("its disk has %d MiB free, and needs %d MiB", s.FreeBytes>>20, requiredBytes>>20)
+}
+
+// GetExpiry returns the time before which obsolete data must have been set aside to be deleted now.
+func GetExpiry(isDiskShort bool) time.Time {
+	if isDiskShort {
+		return time.Now()
+	}
+	return time.Now().Add(-obsoleteDataRetention)
+}
+
+// hasMajorityWithDiskSpace reports whether a majority of the group of id answers, and is not short of disk space. One
+// full disk is then a fault like any other, which stops no writes. The caller holds w.mutex.
+func (w *Watcher) hasMajorityWithDiskSpace(id config.NodeID) bool {
+	replicaCount, healthyCount := 0, 0
+	for _, node := range w.getCluster().Nodes {
+		if node.ID.Role != id.Role || node.ID.Group != id.Group {
+			continue
+		}
+		replicaCount++
+		if report := w.reports[node.ID]; report != nil && !slices.Contains(report.Resources, ResourceDisk) {
+			healthyCount++
+		}
+	}
+	return 2*healthyCount > replicaCount
+}
