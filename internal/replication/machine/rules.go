@@ -311,6 +311,8 @@ const (
 	VersionPacedIntradayRounds = 8
 	// VersionShortages: a batch with wire.BatchHeader.HasShortage adds no debt, trade or account.
 	VersionShortages = 8
+	// VersionGuaranteedDebts: each debtor may have a few open obligations, also on a ledger that is full.
+	VersionGuaranteedDebts = 8
 	// VersionFinalApprovalLimit: a ledger's limit on pending approvals is LIMIT_REACHED, which it stores as the verdict.
 	VersionFinalApprovalLimit = 8
 )

@@ -1,12 +1,14 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
@@ -47,24 +49,34 @@ func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
 }
 
 func TestDebtorsShareShrinksAsTheLedgerFills(t *testing.T) {
-	f := newFixture(t)
-	f.ledger.RaiseOpenCount(ledger.MaxOpenObligations - 600)
-	for debtor, expectedCount := range []int{100, 83} {
-		name, count := string(rune('a'+debtor)), 0
-		for ; count < 600; count++ {
-			result := f.executeCommand(&pb.PostCommand{Debtor: name, Id: f.newRequestID(), Creditor: "z", Amount: 1})
-			if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_LIMIT_REACHED {
-				break
+	for _, testCase := range []struct {
+		version        uint8
+		freeCount      int
+		expectedCounts []int
+	}{
+		{machine.VersionGuaranteedDebts - 1, 600, []int{100, 83}},
+		{machine.VersionGuaranteedDebts, 7200, []int{1200, 1000, 1000}},
+	} {
+		f := newFixture(t)
+		f.version = testCase.version
+		f.ledger.RaiseOpenCount(ledger.MaxOpenObligations - testCase.freeCount)
+		for debtor, expectedCount := range testCase.expectedCounts {
+			name, count := string(rune('a'+debtor)), 0
+			for ; count < testCase.freeCount; count++ {
+				result := f.executeCommand(&pb.PostCommand{Debtor: name, Id: f.newRequestID(), Creditor: "z", Amount: 1})
+				if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_LIMIT_REACHED {
+					break
+				}
 			}
-		}
-		if count != expectedCount {
-			t.Errorf("debtor=%q has posted %d obligations, expected %d", name, count, expectedCount)
+			if count != expectedCount {
+				t.Errorf("version=%d: debtor=%q has posted %d obligations, expected %d", f.version, name, count, expectedCount)
+			}
 		}
 	}
 }
 
-// The members start with a free count of 600 instead of 25,000,000, so fewer than the 90 of a whole ledger fill it.
-func TestKnownIssueColludingMembersLeaveCapacityToAnother(t *testing.T) {
+// The members start with a free count of 600 instead of 25,000,000.
+func TestColludingMembersLeaveCapacityToAnother(t *testing.T) {
 	f := newFixture(t)
 	f.ledger.RaiseOpenCount(ledger.MaxOpenObligations - 600)
 	postDebt := func(debtor string) *pb.Error {
@@ -75,15 +87,34 @@ func TestKnownIssueColludingMembersLeaveCapacityToAnother(t *testing.T) {
 			number++
 		}
 	}
-	var err error
-	if rejection := postDebt("alice"); rejection != nil {
-		err = rejection
+	for count := range 1000 {
+		if rejection := postDebt("alice"); rejection != nil {
+			t.Fatalf("the post after %d has error={%v}, expected none", count, rejection)
+		}
 	}
-	knownissue.ExpectFailure(t, "25000000 open obligations", err)
+}
+
+// See journal/bugs/api/quota-and-capacity.md.
+func TestKnownIssueColludingMembersDelayNoValueDate(t *testing.T) {
+	f := newFixture(t)
+	f.postDated(1, 1)
+	f.ledger.RaiseOpenCount(ledger.MaxReleasedCount)
+	f.advanceTo(swap.DayMS + 1000)
+	var err error
+	if count := f.ledger.GetStatus().DeferredObligationCount; count != 0 {
+		err = fmt.Errorf("deferred_obligation_count=%d after the value date, expected 0", count)
+	}
+	knownissue.ExpectFailure(t, "after the value date", err)
 }
 
 func TestLimitErrorSaysWhatIsFullAndIsFinal(t *testing.T) {
 	t.Parallel()
+	checkLimitErrors(t, machine.VersionGuaranteedDebts-1, 0)
+	checkLimitErrors(t, machine.VersionGuaranteedDebts, 1000)
+}
+
+// checkLimitErrors first uses up the debtor's share of guaranteedCount obligations.
+func checkLimitErrors(t *testing.T, version uint8, guaranteedCount int) {
 	for _, testCase := range []struct {
 		inMemoryCount, deferredCount int
 		valueDate                    uint32
@@ -96,10 +127,13 @@ func TestLimitErrorSaysWhatIsFullAndIsFinal(t *testing.T) {
 		{ledger.MaxOpenObligations - 12, 0, 9, ""},
 		{0, 150_000_000, 9, "ledger=1 has its maximum of 150000000 open obligations, due or not"},
 		{0, 150_000_000 - 12, 9, "it can take 10 more of its maximum of 150000000 open obligations,"},
-		{ledger.MaxOpenObligations - 1000, 124_000_000, 0, ""},
+		{ledger.MaxOpenObligations - 1000 - 5*guaranteedCount, 124_000_000, 0, ""},
 	} {
-		f := newFundedFixture(t)
-		f.ledger.RaiseOpenCount(testCase.inMemoryCount)
+		f := newFundedFixtureInVersion(t, version)
+		f.postAll(0, guaranteedCount, func(index int) *pb.PostCommand {
+			return &pb.PostCommand{Debtor: "alice", Id: strconv.Itoa(index), Creditor: "bob", Amount: 1}
+		})
+		f.ledger.RaiseOpenCount(testCase.inMemoryCount - guaranteedCount)
 		f.ledger.RaiseDeferredCount(testCase.deferredCount)
 		post := &pb.PostCommand{Debtor: "alice", Id: "z", Creditor: "bob", Amount: 1, ValueDate: testCase.valueDate}
 		switch rejection := f.executeCommand(post).Error; {

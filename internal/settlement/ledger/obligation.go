@@ -107,7 +107,7 @@ func compareOpenPost(ledgerID uint32, post *wire.Post, open *debts.Obligation, t
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }
 
-// checkNewPost returns the rejection of a valid post with a new ID, whoever its parties are.
+// checkNewPost returns the rejection of a valid post with a new ID, even if its debtor has no account.
 func (l *Ledger) checkNewPost(post *wire.Post) *pb.LedgerResult {
 	if l.isRetired() {
 		return l.checkNotRetired()
@@ -115,7 +115,7 @@ func (l *Ledger) checkNewPost(post *wire.Post) *pb.LedgerResult {
 	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
 		return rejection
 	}
-	return cmp.Or(l.checkLedgerCapacity(post), l.checkShortage())
+	return cmp.Or(l.applyGuarantee(post.Debtor, l.checkLedgerCapacity(post)), l.checkShortage())
 }
 
 // addObligation opens the obligation of a valid post with a new ID, or returns a rejection.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,6 +20,9 @@ const (
 	maxOpenDebts = 1_000_000
 	// From machine.VersionDebtShare on, a debtor also has at most 1/debtShareDivisor of each limit's free capacity.
 	debtShareDivisor = 5
+	// From machine.VersionGuaranteedDebts on, the accounts have equal shares of spareObligationCount beyond those limits, so
+	// no members can exclude another. A share is at least 1, and at most maxGuaranteedDebts.
+	spareObligationCount, maxGuaranteedDebts = maxAccounts, 1000
 )
 
 // rejectAtLimit returns the rejection of a write for which a table is full. A repetition within seconds would fail too.
@@ -54,6 +58,26 @@ func (l *Ledger) getDebtorLimit(freeCount int) int {
 	return min(max(freeCount/debtShareDivisor, 1), maxOpenDebts)
 }
 
+// getGuaranteedCount returns each debtor's share of spareObligationCount.
+func (l *Ledger) getGuaranteedCount() int {
+	if l.version < machine.VersionGuaranteedDebts {
+		return 0
+	}
+	return min(spareObligationCount/l.accounts.GetCount(), maxGuaranteedDebts)
+}
+
+// applyGuarantee returns rejection, which is nil or that of a limit, unless debtor has less than its guaranteed share.
+func (l *Ledger) applyGuarantee(debtor string, rejection *pb.LedgerResult) *pb.LedgerResult {
+	if rejection == nil || l.getGuaranteedCount() == 0 {
+		return rejection
+	}
+	number := l.accounts.FindNumber(debtor)
+	if number == compact.None || !l.getDebts(number).HasOpenDebts(number, int32(l.getGuaranteedCount()-l.deferred.GetDebtCount(number))) {
+		return nil
+	}
+	return rejection
+}
+
 // checkLedgerCapacity returns nil if the ledger can take post.
 func (l *Ledger) checkLedgerCapacity(post *wire.Post) *pb.LedgerResult {
 	maxCount := maxOpenObligations
@@ -77,6 +101,10 @@ func (l *Ledger) rejectNewDebt(post *wire.Post, number int32) *pb.LedgerResult {
 	if l.accounts.GetAccount(number).IsSuspended() {
 		return l.rejectSuspended(post.Debtor)
 	}
+	return l.applyGuarantee(post.Debtor, l.checkDebtorLimits(post, number))
+}
+
+func (l *Ledger) checkDebtorLimits(post *wire.Post, number int32) *pb.LedgerResult {
 	partition := l.getDebts(number)
 	if l.hasAmpleCapacity(number, partition.GetDebtCountBound(number), 0) {
 		return nil
@@ -101,7 +129,7 @@ func (l *Ledger) rejectDebtor(debtor string, limit int, subject string, freeCoun
 		subject = "open obligations"
 	}
 	return l.rejectAtLimit("ledger=%d is nearly full: it can take %d more of its maximum of %d %s, and takes them only from "+
-		"a debtor that has fewer than %d, which debtor=%q has not", l.config.ID, max(freeCount, 0), maxCount, subject, limit, debtor)
+		"a debtor that has fewer than %d, which debtor=%q has not", l.config.ID, max(freeCount, 0), maxCount, subject, max(limit, l.getGuaranteedCount()), debtor)
 }
 
 // hasAmpleCapacity is true only if a post of debtor passes every limit, while the debtor has at most debtCount

@@ -19,9 +19,23 @@ whose members have spent over a minute of quota writes a small file each second.
 
 **Tests.** `TestQuotaSurvivesGatewayRestart`, `TestRestoredQuotaFollowsTheLimitAndTheClock` and `TestDebtorsShareShrinksAsTheLedgerFills`.
 
+## A guaranteed share
+
+Over 90 members could still fill a ledger together. No rule can tell them from 90 honest ones, so from version 8 each debtor has a share that no other can take:
+5 million debts beyond the limits, divided by the ledger's accounts, and at most 1,000. That is 125 among 40,000 accounts.
+
+A reserve within the limit would have cut honest debtors' limits long before a ledger is full.
+
+**Cost.** A full ledger can hold a fifth more, and somewhat more than that if its accounts multiply after their shares were taken. A post that passes the limits runs no further check.
+
+**Test.** `TestColludingMembersLeaveCapacityToAnother`.
+
 ## Still open
 
-Members that act together can still fill a ledger or delay its value dates, and a member gets a whole quota on each gateway. A capacity that is reserved for each of
-5 million possible members would leave five debts each. The operator admits the members, and can suspend them. No fix has been tried; the
-[share of a ledger's time](../../decisions/fair-share-of-a-ledger.md) is the only limit that covers all gateways.
-`TestKnownIssueColludingMembersLeaveCapacityToAnother` and `TestKnownIssueQuotaCoversEveryGateway` show both.
+- Over 20 members can keep 22.5 million due debts open, which suspends the release at a value date. Releasing by debtor would need another order of the stored rows.
+  `TestKnownIssueColludingMembersDelayNoValueDate` shows it.
+- Fewer can cause a [shortage of memory](../../decisions/resource-shortage.md) on a small machine, which refuses everyone's posts. The guaranteed shares do not apply then, because they would use up the reserve.
+- A member gets a whole quota on each gateway, as the manual of 0.5.0 promises. An exact quota for all gateways needs a round trip to one group before each write, which would then stop
+  with that group. A quota in each ledger would allow more than the gateways' do wherever ledgers outnumber gateways. Neither was built; `TestKnownIssueQuotaCoversEveryGateway` shows it.
+
+The operator admits the members, and can suspend them.
