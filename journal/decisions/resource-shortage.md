@@ -26,8 +26,11 @@ The available memory is the least of the machine's `MemAvailable` and of what ea
 All nodes of a machine see it fall, so they need no shares. A fixed fraction as the reserve would stop a small cluster beside large
 programs, so it is capped at eight times the node's size.
 
-The slabs never shrink. By the available memory alone, a ledger that had once been full would have refused posts until a restart. A node therefore
-counts 200 bytes for each record below its peak as available, down to half of the reserve.
+The slabs never shrink. By the available memory alone, a ledger that had once been full would have refused posts until a restart. A node that is a
+sixteenth below its peak of records therefore needs only half of the reserve. Crediting it with 200 bytes for each free slot failed: caches had grown by more than that.
+
+The first run under a cap survived the posts, and lost seven replicas to the cancellations that followed: each may leave 384 MiB of garbage between collections.
+Every node now sets Go's memory limit to its size plus a quarter of what is available above its reserve, but at least a tenth above its live heap.
 
 A forward-dated debt takes 8 bytes now and 250 to 1,300 when it is due. Holding back its release would make a close's payments depend on a machine's
 memory. Each replica reports that future need instead, and the gateway sums it for each host.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"sync"
 
@@ -12,15 +13,24 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// serveShortages follows the role's start function.
+// serveShortages precedes the role's start function, whose garbage the monitor limits too.
 func (e *Environment) serveShortages() {
-	if e.ID.Role == config.RoleGateway {
-		return
+	monitor := &shortage.MemoryMonitor{
+		Reporter: e.shortages, Root: cmp.Or(e.options.SystemFiles, os.DirFS("/")), GetResidentBytes: getResidentBytes,
+	}
+	switch e.ID.Role {
+	case config.RoleGateway:
+		// Its shortage refuses nothing.
+		monitor.Reporter = shortage.NewReporter(slog.New(slog.DiscardHandler))
+	case config.RoleLedger, config.RoleFinder:
+		monitor.GetStateSize = func() shortage.StateSize {
+			if !e.isStarted.Load() {
+				return shortage.StateSize{}
+			}
+			return e.getStateSize()
+		}
 	}
 	pb.RegisterShortageServiceServer(e.Server, e.shortages)
-	monitor := &shortage.MemoryMonitor{
-		Reporter: e.shortages, Root: cmp.Or(e.options.SystemFiles, os.DirFS("/")), GetResidentBytes: getResidentBytes, GetStateSize: e.getStateSize,
-	}
 	e.Go("monitor the memory", func(ctx context.Context) error {
 		if err := monitor.MonitorMemory(ctx); err != nil {
 			e.Logger.Warn("the available memory is unknown, so it limits no writes", "error", err)

@@ -143,11 +143,11 @@ func (e *Environment) startNode() error {
 	if !found {
 		return fmt.Errorf("role %s cannot run as a node", e.ID.Role)
 	}
+	e.serveShortages()
 	if err := startRole(e); err != nil {
 		return fmt.Errorf("start %s: %w", e.ID, err)
 	}
 	e.registerAdminServices()
-	e.serveShortages()
 	if e.replica != nil {
 		e.monitorDisk()
 	}

@@ -18,13 +18,15 @@ const (
 	// the memory in use. Beside other programs, which may use most of a machine, it follows the node's own size instead.
 	baseReserveBytes                   = 256 << 20
 	usedBytesDivisor, ownReserveFactor = 3, 8
-	// A shortage ends at 1/hysteresisDivisor of the reserve above it.
+	// A shortage ends at 1/hysteresisDivisor of the reserve above it, or once that share of the records has left.
 	hysteresisDivisor = 16
 	// recordBytes is about the least that an obligation or an account takes in a replica or a finder.
 	recordBytes = 200
 	// maxGrowthBytesPerSecond sets the interval of samples. A machine's nodes grow by less.
 	maxGrowthBytesPerSecond = 1 << 30
 	maxSampleInterval       = 2 * time.Second
+	// Garbage may take 1/garbageDivisor of the memory above the reserve, which the machine's other nodes see too.
+	garbageDivisor = 4
 	// releaseInterval is that at which a node that is short returns its garbage to the kernel.
 	releaseInterval = 10 * time.Second
 )
@@ -50,29 +52,36 @@ type MemoryMonitor struct {
 	isShort         bool
 }
 
-// MonitorMemory samples the memory until ctx ends. It fails on a system that does not report its memory.
+// MonitorMemory samples the memory, and limits the process's garbage, until ctx ends. It fails on a system that does not
+// report its memory.
 func (m *MemoryMonitor) MonitorMemory(ctx context.Context) error {
-	interval, err := m.takeSample()
+	excessBytes, err := m.takeSample()
 	if err != nil {
 		return err
 	}
-	for releasedAt := (time.Time{}); wait.SleepUntilMultiple(ctx, interval); {
+	var limiter heap.Limiter
+	defer limiter.RemoveLimit()
+	for releasedAt := (time.Time{}); ; {
+		limiter.AllowGrowth(excessBytes / garbageDivisor)
 		if m.isShort && time.Since(releasedAt) >= releaseInterval {
 			// A node that gets no work would otherwise keep its garbage for minutes.
 			debug.FreeOSMemory()
 			releasedAt = time.Now()
 		}
+		fillTime := time.Duration(float64(excessBytes) / maxGrowthBytesPerSecond * float64(time.Second))
+		if !wait.SleepUntilMultiple(ctx, min(max(fillTime.Truncate(wait.SharedPeriod), wait.SharedPeriod), maxSampleInterval)) {
+			return nil
+		}
 		// A later failure, as for lack of file descriptors, leaves the last report in force.
-		interval, _ = m.takeSample()
+		excessBytes, _ = m.takeSample()
 	}
-	return nil
 }
 
-// takeSample updates the report, and returns the interval before the next sample.
-func (m *MemoryMonitor) takeSample() (time.Duration, error) {
+// takeSample updates the report, and returns the available memory less the node's reserve.
+func (m *MemoryMonitor) takeSample() (excessBytes int64, err error) {
 	system, err := heap.ReadSystemMemory(m.Root)
 	if err != nil {
-		return wait.SharedPeriod, err
+		return 0, err
 	}
 	ownBytes := m.GetResidentBytes()
 	reserveBytes := baseReserveBytes + min(system.UsedBytes/usedBytesDivisor, ownReserveFactor*ownBytes)
@@ -82,7 +91,10 @@ func (m *MemoryMonitor) takeSample() (time.Duration, error) {
 		size := m.GetStateSize()
 		m.peakRecordCount = max(m.peakRecordCount, size.RecordCount)
 		reusableBytes := (m.peakRecordCount - size.RecordCount) * recordBytes
-		requiredBytes = max(requiredBytes, reserveBytes-reusableBytes)
+		if size.RecordCount >= m.peakRecordCount-m.peakRecordCount/hysteresisDivisor {
+			// Further records would need new memory.
+			requiredBytes = reserveBytes
+		}
 		// The reserve grows with what is taken.
 		freeBytes := system.AvailableBytes + reusableBytes - baseReserveBytes
 		spareBytes := max((freeBytes*usedBytesDivisor-system.UsedBytes)/(usedBytesDivisor+1), (freeBytes-ownReserveFactor*ownBytes)/(ownReserveFactor+1))
@@ -99,8 +111,7 @@ func (m *MemoryMonitor) takeSample() (time.Duration, error) {
 		reason = fmt.Sprintf("its machine or cgroup has %d MiB available, and needs %d MiB", system.AvailableBytes>>20, requiredBytes>>20)
 	}
 	m.Reporter.Set(ResourceMemory, reason)
-	fillTime := time.Duration(float64(system.AvailableBytes-requiredBytes) / maxGrowthBytesPerSecond * float64(time.Second))
-	return min(max(fillTime.Truncate(wait.SharedPeriod), wait.SharedPeriod), maxSampleInterval), nil
+	return system.AvailableBytes - reserveBytes, nil
 }
 
 // roundBytes rounds down to five significant bits and to whole MiB, so that a report changes rarely.

@@ -38,7 +38,7 @@ func TestShortageFollowsAvailableAndReusableMemory(t *testing.T) {
 		{"a large node above its reserve", 4500, 3000, 10e6, false},
 		{"below its reserve", 4100, 3100, 11e6, true},
 		{"just above its reserve again", 4300, 3100, 11e6, true},
-		{"with free slots", 4100, 3100, 5e6, false},
+		{"with free slots", 3000, 3100, 10e6, false},
 		{"with free slots, below half of its reserve", 2000, 3100, 0, true},
 		{"with the slots in use again", 4100, 3100, 11e6, true},
 	} {

@@ -66,26 +66,6 @@ func TestKnownIssueLedgerInDoubtSharesCyclesWithAClosedOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "REFUSED", err)
 }
 
-// See journal/bugs/close/urgent-debt-order.md.
-func TestKnownIssueUrgentDebtFromBeforeTheUpgradeIsReleasedFirst(t *testing.T) {
-	f := newFixtureWithVersion(t, machine.VersionUrgentFirst-1)
-	f.applyText(1, `transfer {request_id: "carol" payer: "$issuer" payee: "carol" amount: 10}`,
-		`update_settings {request_id: "opt-in" participant: "carol" settings {intraday_payments: true}}`)
-	for index := range 5000 {
-		f.applyText(1, fmt.Sprintf(`post {debtor: "carol" id: "%d" creditor: "bob" amount: 1 value_date: 20823}`, index))
-	}
-	f.applyText(1, `post {debtor: "carol" id: "margin" creditor: "bob" amount: 10 value_date: 20823 urgent: true}`)
-	f.version = machine.VersionUrgentFirst
-	f.runUntil(startTimeMS + swap.DayMS)
-	query := &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{Debtor: "carol", Id: "0"}}
-	result, _ := f.QueryLedger(t.Context(), 1, &pb.LedgerQuery{Kind: query})
-	var err error
-	if routine := result.Obligations[0]; routine.Settled != 0 {
-		err = fmt.Errorf("a routine debt has settled=%d, expected 0", routine.Settled)
-	}
-	knownissue.ExpectFailure(t, "settled=1", err)
-}
-
 // A ledger cannot tell an outage from a start with wrong clocks.
 func TestKnownIssueScheduledCloseRunsAfterAnOutageOfAnHour(t *testing.T) {
 	f := newFixture(t)

@@ -89,9 +89,12 @@ func (l *Ledger) recordLookaheads() {
 	}
 }
 
-// rankUrgentDebts reorders the pairs at the start of machine.VersionUrgentFirst.
+// rankUrgentDebts reorders the pairs, and starts to reorder the deferred obligations, at the start of machine.VersionUrgentFirst.
 func (l *Ledger) rankUrgentDebts() {
 	l.getAllDebts().RankUrgent()
+	if !l.intraday.urgentDebtors.IsEmpty() {
+		l.deferred.StartRanking()
+	}
 	for debtor := range int32(l.accounts.GetCount()) {
 		if l.intraday.urgentDebtors.HasAccount(debtor) {
 			for _, urgent := range l.getDebts(debtor).ListUrgent(debtor) {

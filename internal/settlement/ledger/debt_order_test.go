@@ -82,6 +82,46 @@ func TestValueDateReleasesUrgentDebtsFirst(t *testing.T) {
 	}
 }
 
+func TestUpgradeRanksTheUrgentDebtsThatAreDeferred(t *testing.T) {
+	t.Parallel()
+	const valueDate, routineCount = presentDate + 1, 20_000
+	// The upgrade comes long before the release, just before it, or during it.
+	for _, leadMS := range []int64{60_000, 1, -100} {
+		f := newFundedFixtureInVersion(t, machine.VersionUrgentFirst-1)
+		f.advanceTo(presentMS)
+		f.depositFunds("carol", 20)
+		f.updateSettings("carol", true, 0)
+		post := func(id string, date uint32, isUrgent bool) {
+			f.requireAccepted(&pb.PostCommand{Debtor: "carol", Id: id, Creditor: "bob", Amount: 10, ValueDate: date, Urgent: isUrgent})
+		}
+		f.postDated(routineCount/2, valueDate)
+		post("invoice", valueDate, false)
+		var posts []any
+		for index := range routineCount {
+			posts = append(posts, &pb.PostCommand{Debtor: "dave", Id: fmt.Sprint(index), Creditor: "bob", Amount: 1, ValueDate: valueDate})
+		}
+		f.applyEntry(buildRequest(posts))
+		post("margin", valueDate, true)
+		post("second margin", valueDate, true)
+		post("later margin", valueDate+1, true)
+		f.advanceTo(valueDate*swap.DayMS - leadMS)
+		f.version = machine.VersionUrgentFirst
+		for range 40 {
+			f.advanceTo(f.timeMS + 50)
+			f.restartLedger()
+		}
+		for f.timeMS = max(f.timeMS, valueDate*swap.DayMS); f.ledger.GetStatus().DeferredObligationCount > 1; {
+			f.advanceTo(f.timeMS + 200)
+		}
+		for id, expected := range map[string]int64{"margin": 10, "second margin": 10, "invoice": 0, "later margin": 0} {
+			f.expectSettled("carol", id, expected)
+		}
+		if count := f.ledger.GetStatus().OpenObligationCount; count != routineCount*3/2+4 {
+			t.Errorf("lead_ms=%d leaves open_obligation_count=%d, expected %d", leadMS, count, routineCount*3/2+4)
+		}
+	}
+}
+
 func TestLatePaymentRecordsMissedDeadlineBehindBacklog(t *testing.T) {
 	t.Parallel()
 	const deadlineMS, backlogCount = presentMS + 1000, 20_000

@@ -25,6 +25,8 @@ const (
 	deferralStepCount = 2500
 	// maxStepCount covers the interval of an idle ledger's entries.
 	maxStepCount = 4
+	// scannedPerReloaded sets the pace of the scan in reloadUnranked.
+	scannedPerReloaded = 4
 	// minDeferralCount covers the postponements of an entry that begins no interval.
 	minDeferralCount = 256
 	// maxReleasedCount obligations in memory suspend the release, which leaves capacity for posts that are due.
@@ -65,7 +67,8 @@ func (l *Ledger) exchangeDeferredDebts(previousTimeMS int64) {
 		return
 	}
 	stepCount := int(min(l.timeMS/releaseIntervalMS-previousTimeMS/releaseIntervalMS, maxStepCount))
-	l.deferObligations(l.debts.GetEntryPostCount() + minDeferralCount + stepCount*deferralStepCount)
+	reloadedCount := l.reloadUnranked(stepCount*releaseStepCount + l.requestedReleaseCount)
+	l.deferObligations(l.debts.GetEntryPostCount() + reloadedCount + minDeferralCount + stepCount*deferralStepCount)
 	if l.round.date != 0 {
 		// A close waits for the release, and its next round waits for this one.
 		l.requestRelease(initialRoundDebtCount)
@@ -77,6 +80,18 @@ func (l *Ledger) exchangeDeferredDebts(previousTimeMS int64) {
 	l.requestedReleaseCount = 0
 	l.finishStep()
 	l.removeClosedObligations()
+}
+
+// reloadUnranked reloads up to maxCount urgent obligations that an earlier version has deferred as routine ones, so that
+// deferObligations ranks them. It returns their number.
+func (l *Ledger) reloadUnranked(maxCount int) int {
+	unranked, err := l.deferred.FindUnranked(scannedPerReloaded*maxCount, maxCount)
+	requireReadable(err)
+	for _, found := range unranked {
+		key := debts.ComputeKey(l.accounts.GetName(found.GetDebtor()), found.GetID(found.BuildText()))
+		l.reloadObligation(key, found, l.getReleaseTimeMS())
+	}
+	return len(unranked)
 }
 
 // deferObligations takes up to maxCount obligations in memory that have debts.FlagNotDue, the earliest first, and marks
@@ -98,7 +113,7 @@ func (l *Ledger) deferObligations(maxCount int) {
 
 // releaseObligations makes up to maxCount deferred obligations that are due nettable, by due time and rank.
 func (l *Ledger) releaseObligations(maxCount int) {
-	if maxCount == 0 || !l.HasReleaseBacklog() {
+	if maxCount == 0 || !l.HasReleaseBacklog() || l.deferred.MayHaveUnranked(l.getReleaseTimeMS()) {
 		return
 	}
 	maxCount = min(maxCount, maxReleasedCount-l.debts.GetOpenCount())

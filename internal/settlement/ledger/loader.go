@@ -1,9 +1,14 @@
 package ledger
 
 import (
+	"bufio"
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"math"
+	"runtime"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -44,6 +49,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		l.debts.RankUrgent()
 	}
 	l.deferred.AttachRows(target.deferred.GetRows())
+	l.deferred.LoadRanking(header.FirstUnranked)
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs
@@ -180,15 +186,11 @@ func (d *Loader) FinishLoading() error {
 	return nil
 }
 
-// Restore replaces the state with a snapshot. After an error the state is unchanged.
+// Restore replaces the state with a snapshot. It never holds two states, or the whole snapshot, in memory. After an error
+// that follows a valid header, the ledger must not be used.
 func (l *Ledger) Restore(reader io.Reader) error {
-	encoded, err := io.ReadAll(reader)
-	if err != nil {
-		return fmt.Errorf("read ledger snapshot: %w", err)
-	}
 	var loader *Loader
-	// The fields are decoded one at a time, so that the lists are never in memory as messages.
-	err = pb.VisitFields(encoded, func(number protowire.Number, value []byte) error {
+	err := visitSnapshotFields(bufio.NewReader(reader), func(number protowire.Number, value []byte) error {
 		if number != field.LedgerSnapshotHeader || loader != nil {
 			return loader.loadField(number, value)
 		}
@@ -197,7 +199,9 @@ func (l *Ledger) Restore(reader io.Reader) error {
 				return fmt.Errorf("format_version=%d, expected %d to %d",
 					header.FormatVersion, machine.OldestVersion, machine.NewestVersion)
 			}
-			loader, err = NewLoader(l, header)
+			if loader, err = NewLoader(l, header); err == nil {
+				l.discardState()
+			}
 			return err
 		})
 	})
@@ -205,6 +209,42 @@ func (l *Ledger) Restore(reader io.Reader) error {
 		return fmt.Errorf("decode ledger snapshot: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 	}
 	return loader.FinishLoading()
+}
+
+// discardState frees the memory of the state. It keeps the watermarks, for which the replica is a witness.
+func (l *Ledger) discardState() {
+	// minCollectedCount records are worth a collection. The collector's target would let the new state grow beside them.
+	const minCollectedCount = 10_000
+	recordCount, peers := l.CountRecords(), l.peers
+	*l = *newEmpty(l.config)
+	if l.peers = peers; recordCount >= minCollectedCount {
+		runtime.GC()
+	}
+}
+
+// visitSnapshotFields is pb.VisitFields for a stream whose every field has a length. visit may keep value.
+func visitSnapshotFields(reader *bufio.Reader, visit func(number protowire.Number, value []byte) error) error {
+	for {
+		tag, err := binary.ReadUvarint(reader)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		length, lengthError := binary.ReadUvarint(reader)
+		if err := cmp.Or(err, lengthError); err != nil {
+			return err
+		}
+		number, wireType := protowire.DecodeTag(tag)
+		if wireType != protowire.BytesType || length > math.MaxInt32 {
+			return fmt.Errorf("field=%d has wire_type=%d and length=%d, expected bytes of at most 2 GiB", number, wireType, length)
+		}
+		value := make([]byte, length)
+		if _, err := io.ReadFull(reader, value); err != nil {
+			return fmt.Errorf("read field=%d: %w", number, err)
+		}
+		if err := visit(number, value); err != nil {
+			return err
+		}
+	}
 }
 
 func (d *Loader) loadField(number protowire.Number, value []byte) error {

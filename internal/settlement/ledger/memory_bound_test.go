@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"runtime"
 	"strings"
 	"testing"
@@ -70,6 +72,36 @@ func TestOpenObligationTakesItsDocumentedMemory(t *testing.T) {
 			t.Errorf("%s: open_obligation_count=%d with %d bytes each, expected %d with at most %d",
 				name, count, actualBytes, 2*openCount, testCase.maxBytes)
 		}
+	}
+}
+
+// heapSamplingReader records the live heap at the end of its input.
+type heapSamplingReader struct {
+	io.Reader
+	lastBytes int64
+}
+
+func (r *heapSamplingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil {
+		r.lastBytes = measureHeapBytes()
+	}
+	return count, err
+}
+
+func TestRestoreHoldsOnlyTheNewStateInMemory(t *testing.T) {
+	// The loader has a buffer of about 15 MB.
+	const openCount = 300_000
+	emptyBytes, f := measureHeapBytes(), newFixture(t)
+	f.postAll(0, openCount, func(index int) *pb.PostCommand {
+		return &pb.PostCommand{Debtor: fmt.Sprint("d", index%500), Creditor: "c", Amount: 1, Id: fmt.Sprint(index), Reference: strings.Repeat("r", 200)}
+	})
+	stateBytes := measureHeapBytes() - emptyBytes
+	reader := &heapSamplingReader{Reader: bytes.NewReader(f.takeSnapshot())}
+	initialBytes := measureHeapBytes()
+	require.NoError(t, f.ledger.Restore(reader))
+	if growthBytes := reader.lastBytes - initialBytes; growthBytes > stateBytes/5 || f.ledger.GetStatus().OpenObligationCount != openCount {
+		t.Errorf("the restore of %d bytes takes %d more, and has status={%v}", stateBytes, growthBytes, f.ledger.GetStatus())
 	}
 }
 

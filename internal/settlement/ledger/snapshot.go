@@ -98,6 +98,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		WaitingLegs:             l.waitingLegs.buildMessage(),
 		CompletionEndedAtMs:     l.completionEndedAtMS,
 		FirstQualifiedIdCursor:  l.firstQualifiedIDCursor,
+		FirstUnranked:           l.deferred.EncodeRanking(),
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

@@ -23,6 +23,7 @@
 - [Outcomes of submissions with random IDs missed their bound](lookups-in-random-order.md)
 - [One member could exhaust a gateway](member-exhausts-gateway.md)
 - [One member stopped a ledger with small writes](member-stops-ledger.md)
+- [Posts were accepted until the memory ended](memory-exhausted-by-posts.md)
 - [Memory had no stated bound under an overload of posts](memory-under-posts.md) (known issue)
 - [`node replace` blocked the upgrade from 0.2.0](new-keys-in-cluster-file.md)
 - [Lists had one item a page after a large entry](one-item-pages.md)

@@ -14,7 +14,7 @@ from debts without a cycle or from a finder that is down, and neither may stop p
 
 **Cost.** Postings that are released early make the searches of an overloaded finder dearer.
 
-**Left.** The bound is large, and a cluster on one machine exhausts its memory first.
+**Left.** The bound is large, so [the available memory](memory-exhausted-by-posts.md) now limits posts too.
 
 **Tests.** `TestOverloadedFinderKeepsNoUnboundedPostingsOfClosedDebts`. `TestPostsBeyondTheLimitAreRefusedWithoutEffect`,
 `TestOpenObligationTakesItsDocumentedMemory` and `TestOverloadedFinderTakesItsDocumentedMemoryForEachDebt` check what held before.

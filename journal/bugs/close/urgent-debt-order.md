@@ -13,6 +13,10 @@ The audit checks the order for the ledger's own payments and for found cycles.
 
 **Rejected.** Letting the rounds wait for the whole release delays urgent debts by many seconds, and leaves the cycles. Keeping urgent debts in memory gives up the bound on future debts.
 
-**Cost.** An urgent post can now lower its pair's nettable amount, so it invalidates that pair's probes. Debts that were deferred before the upgrade are still released by sequence.
+**Cost.** An urgent post can now lower its pair's nettable amount, so it invalidates that pair's probes.
 
-**Tests.** `debt_order_test.go` in `internal/settlement/ledger`, and `TestRoutineDebtIsNotPaidBeforeUrgentOne`.
+**Debts from before the upgrade** kept their rows in the order of their sequence, which a review of that fix found. No index has the urgent ones, so a ledger that
+has ever had one scans its deferred debts once, at 80,000 a second, and defers the urgent ones again. A value date's release waits until the scan has passed that date,
+which the leader then drives at four times the pace of a release. Scanning within the upgrade's entry would stop a ledger of 150 million debts for minutes.
+
+**Tests.** `TestUrgentDebtFromBeforeTheUpgradeIsReleasedFirst`, `debt_order_test.go` in `internal/settlement/ledger`, and `TestRoutineDebtIsNotPaidBeforeUrgentOne`.

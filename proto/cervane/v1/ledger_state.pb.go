@@ -154,8 +154,10 @@ type LedgerSnapshotHeader struct {
 	CompletionEndedAtMs int64 `protobuf:"varint,331,opt,name=completion_ended_at_ms,json=completionEndedAtMs,proto3" json:"completion_ended_at_ms,omitempty"`
 	// That of LedgerQueryResult.
 	FirstQualifiedIdCursor uint64 `protobuf:"varint,540,opt,name=first_qualified_id_cursor,json=firstQualifiedIdCursor,proto3" json:"first_qualified_id_cursor,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From this deferred obligation on, urgent ones of version 7 may be in the order of routine ones.
+	FirstUnranked *DeferredPosition `protobuf:"bytes,570,opt,name=first_unranked,json=firstUnranked,proto3" json:"first_unranked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -356,6 +358,13 @@ func (x *LedgerSnapshotHeader) GetFirstQualifiedIdCursor() uint64 {
 	return 0
 }
 
+func (x *LedgerSnapshotHeader) GetFirstUnranked() *DeferredPosition {
+	if x != nil {
+		return x.FirstUnranked
+	}
+	return nil
+}
+
 // PendingApproval is a write that awaits a second operator.
 type PendingApproval struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -498,6 +507,59 @@ func (x *IntradayPayments) GetBudgetRenewedAtMs() int64 {
 	return 0
 }
 
+// DeferredPosition is a position in the order in which deferred obligations are released.
+type DeferredPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DueAtMs       int64                  `protobuf:"varint,1,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredPosition) Reset() {
+	*x = DeferredPosition{}
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredPosition) ProtoMessage() {}
+
+func (x *DeferredPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredPosition.ProtoReflect.Descriptor instead.
+func (*DeferredPosition) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeferredPosition) GetDueAtMs() int64 {
+	if x != nil {
+		return x.DueAtMs
+	}
+	return 0
+}
+
+func (x *DeferredPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type PeerSnapshot struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WatermarkMs int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
@@ -512,7 +574,7 @@ type PeerSnapshot struct {
 
 func (x *PeerSnapshot) Reset() {
 	*x = PeerSnapshot{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +586,7 @@ func (x *PeerSnapshot) String() string {
 func (*PeerSnapshot) ProtoMessage() {}
 
 func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +599,7 @@ func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSnapshot.ProtoReflect.Descriptor instead.
 func (*PeerSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerSnapshot) GetWatermarkMs() int64 {
@@ -580,7 +642,7 @@ type TombstoneBucket struct {
 
 func (x *TombstoneBucket) Reset() {
 	*x = TombstoneBucket{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +654,7 @@ func (x *TombstoneBucket) String() string {
 func (*TombstoneBucket) ProtoMessage() {}
 
 func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +667,7 @@ func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBucket.ProtoReflect.Descriptor instead.
 func (*TombstoneBucket) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TombstoneBucket) GetNumber() int64 {
@@ -639,7 +701,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +713,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +726,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -687,7 +749,7 @@ type TimeIndexRecord struct {
 
 func (x *TimeIndexRecord) Reset() {
 	*x = TimeIndexRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +761,7 @@ func (x *TimeIndexRecord) String() string {
 func (*TimeIndexRecord) ProtoMessage() {}
 
 func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +774,7 @@ func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeIndexRecord.ProtoReflect.Descriptor instead.
 func (*TimeIndexRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeIndexRecord) GetPreviousCursor() uint64 {
@@ -742,7 +804,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\x88\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xce\n" +
 	"\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
@@ -770,7 +832,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\apayouts\x18\xfd\x01 \x03(\v2\x12.cervane.v1.PayoutR\apayouts\x12;\n" +
 	"\fwaiting_legs\x18\xca\x02 \x01(\v2\x17.cervane.v1.WaitingLegsR\vwaitingLegs\x124\n" +
 	"\x16completion_ended_at_ms\x18\xcb\x02 \x01(\x03R\x13completionEndedAtMs\x12:\n" +
-	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xa9\x01\n" +
+	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\x12D\n" +
+	"\x0efirst_unranked\x18\xba\x04 \x01(\v2\x1c.cervane.v1.DeferredPositionR\rfirstUnranked\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
@@ -780,7 +843,10 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\x12%\n" +
 	"\x0eurgent_debtors\x18\x03 \x03(\x06R\rurgentDebtors\x12<\n" +
 	"\x1burgent_budget_renewed_at_ms\x18\x04 \x01(\x03R\x17urgentBudgetRenewedAtMs\x12/\n" +
-	"\x14budget_renewed_at_ms\x18\x05 \x01(\x03R\x11budgetRenewedAtMs\"|\n" +
+	"\x14budget_renewed_at_ms\x18\x05 \x01(\x03R\x11budgetRenewedAtMs\"J\n" +
+	"\x10DeferredPosition\x12\x1a\n" +
+	"\tdue_at_ms\x18\x01 \x01(\x03R\adueAtMs\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
@@ -814,56 +880,58 @@ func file_cervane_v1_ledger_state_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_state_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),       // 0: cervane.v1.LedgerSnapshot
 	(*LedgerSnapshotHeader)(nil), // 1: cervane.v1.LedgerSnapshotHeader
 	(*PendingApproval)(nil),      // 2: cervane.v1.PendingApproval
 	(*IntradayPayments)(nil),     // 3: cervane.v1.IntradayPayments
-	(*PeerSnapshot)(nil),         // 4: cervane.v1.PeerSnapshot
-	(*TombstoneBucket)(nil),      // 5: cervane.v1.TombstoneBucket
-	(*RequestRecord)(nil),        // 6: cervane.v1.RequestRecord
-	(*TimeIndexRecord)(nil),      // 7: cervane.v1.TimeIndexRecord
-	(*Account)(nil),              // 8: cervane.v1.Account
-	(*SubmissionRecord)(nil),     // 9: cervane.v1.SubmissionRecord
-	(*LedgerStatus)(nil),         // 10: cervane.v1.LedgerStatus
-	(*DayState)(nil),             // 11: cervane.v1.DayState
-	(*LaterChange)(nil),          // 12: cervane.v1.LaterChange
-	(*ClosePayments)(nil),        // 13: cervane.v1.ClosePayments
-	(*CashLegState)(nil),         // 14: cervane.v1.CashLegState
-	(*Withdrawal)(nil),           // 15: cervane.v1.Withdrawal
-	(*Backing)(nil),              // 16: cervane.v1.Backing
-	(*Payout)(nil),               // 17: cervane.v1.Payout
-	(*WaitingLegs)(nil),          // 18: cervane.v1.WaitingLegs
-	(*Approval)(nil),             // 19: cervane.v1.Approval
-	(*LedgerCommand)(nil),        // 20: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),         // 21: cervane.v1.LedgerResult
+	(*DeferredPosition)(nil),     // 4: cervane.v1.DeferredPosition
+	(*PeerSnapshot)(nil),         // 5: cervane.v1.PeerSnapshot
+	(*TombstoneBucket)(nil),      // 6: cervane.v1.TombstoneBucket
+	(*RequestRecord)(nil),        // 7: cervane.v1.RequestRecord
+	(*TimeIndexRecord)(nil),      // 8: cervane.v1.TimeIndexRecord
+	(*Account)(nil),              // 9: cervane.v1.Account
+	(*SubmissionRecord)(nil),     // 10: cervane.v1.SubmissionRecord
+	(*LedgerStatus)(nil),         // 11: cervane.v1.LedgerStatus
+	(*DayState)(nil),             // 12: cervane.v1.DayState
+	(*LaterChange)(nil),          // 13: cervane.v1.LaterChange
+	(*ClosePayments)(nil),        // 14: cervane.v1.ClosePayments
+	(*CashLegState)(nil),         // 15: cervane.v1.CashLegState
+	(*Withdrawal)(nil),           // 16: cervane.v1.Withdrawal
+	(*Backing)(nil),              // 17: cervane.v1.Backing
+	(*Payout)(nil),               // 18: cervane.v1.Payout
+	(*WaitingLegs)(nil),          // 19: cervane.v1.WaitingLegs
+	(*Approval)(nil),             // 20: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 21: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 22: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
-	8,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
-	9,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
-	5,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
-	10, // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
-	4,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
-	11, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
-	12, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
-	13, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
+	9,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
+	10, // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	6,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
+	11, // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
+	5,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
+	12, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
+	13, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
+	14, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
 	3,  // 9: cervane.v1.LedgerSnapshotHeader.intraday_payments:type_name -> cervane.v1.IntradayPayments
-	14, // 10: cervane.v1.LedgerSnapshotHeader.cash_legs:type_name -> cervane.v1.CashLegState
-	15, // 11: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
+	15, // 10: cervane.v1.LedgerSnapshotHeader.cash_legs:type_name -> cervane.v1.CashLegState
+	16, // 11: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
 	2,  // 12: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
-	16, // 13: cervane.v1.LedgerSnapshotHeader.backing:type_name -> cervane.v1.Backing
-	17, // 14: cervane.v1.LedgerSnapshotHeader.payouts:type_name -> cervane.v1.Payout
-	18, // 15: cervane.v1.LedgerSnapshotHeader.waiting_legs:type_name -> cervane.v1.WaitingLegs
-	19, // 16: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	20, // 17: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	21, // 18: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 13: cervane.v1.LedgerSnapshotHeader.backing:type_name -> cervane.v1.Backing
+	18, // 14: cervane.v1.LedgerSnapshotHeader.payouts:type_name -> cervane.v1.Payout
+	19, // 15: cervane.v1.LedgerSnapshotHeader.waiting_legs:type_name -> cervane.v1.WaitingLegs
+	4,  // 16: cervane.v1.LedgerSnapshotHeader.first_unranked:type_name -> cervane.v1.DeferredPosition
+	20, // 17: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	21, // 18: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	22, // 19: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -877,14 +945,14 @@ func file_cervane_v1_ledger_state_proto_init() {
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_moves_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cervane_v1_ledger_state_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_state_proto_rawDesc), len(file_cervane_v1_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

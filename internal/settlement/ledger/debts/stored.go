@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/timers"
+	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
 // An open obligation leaves the table through EvictNotDue, and returns through ReloadObligation or ReleaseObligations.
@@ -37,6 +38,11 @@ func DecodeStored(encoded []byte, sequence uint64) (Stored, error) {
 		return Stored{}, fmt.Errorf("the stored obligation with sequence=%d is truncated at size=%d", sequence, len(encoded))
 	}
 	return decoded, nil
+}
+
+// HasUrgentAttribute replaces IsUrgent, whose flag is not stored.
+func (s *Stored) HasUrgentAttribute() bool {
+	return wire.DecodeAttributes(s.attributes).Extension.DecodeFields().GetUrgent()
 }
 
 // BuildText returns a new argument for the Obligation methods that take a text.

@@ -48,6 +48,8 @@ func (p position) isBefore(other position) bool {
 type Table struct {
 	// next is after every obligation that has been released, and not after any that is deferred.
 	next position
+	// unranked is zero, or where the scan of FindUnranked continues.
+	unranked position
 	// totals is indexed by account number, up to the last account that has had a deferred obligation.
 	totals compact.SharedArray[Totals]
 	count  int
