@@ -18,7 +18,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
@@ -135,22 +134,15 @@ func TestUndecodedBatchIsTooLarge(t *testing.T) {
 	}
 }
 
-// retryingProxy loses the reply to a post that was applied, and returns the error of its own resend.
-type retryingProxy struct {
-	cervanev1connect.UnimplementedClearingServiceHandler
-}
-
-func (retryingProxy) PostObligation(context.Context, *pb.PostObligationRequest) (*pb.WriteResult, error) {
-	return nil, contract.EncodeError(pb.NewError(codeUnauthenticated, "the token is revoked"))
-}
-
+// The gateway stands for a proxy that has lost the reply to an applied post, and whose resend meets an overload.
 // See journal/bugs/api/sdk-hidden-resend.md.
 func TestKnownIssueErrorOfAProxysResendIsUncertain(t *testing.T) {
-	_, config := startServer(t, retryingProxy{})
+	_, config := startServer(t, &scriptedGateway{failures: []pb.ErrorCode{codeOverloaded}})
+	config.RetryTimeout = -1
 	_, err := newClient(t, config).PostObligation(t.Context(), &pb.PostObligationRequest{Id: "debt"})
 	var failure error
 	if client.GetError(err).GetCode() != codeUnavailable {
 		failure = fmt.Errorf("error=%w, expected code=%s", err, codeUnavailable)
 	}
-	knownissue.ExpectFailure(t, "error=UNAUTHENTICATED", failure)
+	knownissue.ExpectFailure(t, "error=OVERLOADED", failure)
 }

@@ -223,6 +223,9 @@ type verificationKey struct {
 	publicKey ed25519.PublicKey
 	ctx       context.Context
 	retire    context.CancelFunc
+	// previousKey is nil unless this key has replaced another one, at loadedAt.
+	previousKey ed25519.PublicKey
+	loadedAt    time.Time
 }
 
 // LoadTokenVerifier reads the public key from a credentials directory.
@@ -241,6 +244,7 @@ func (v *TokenVerifier) reloadKey() error {
 		if previous.publicKey.Equal(next.publicKey) {
 			return nil
 		}
+		next.previousKey, next.loadedAt = previous.publicKey, time.Now()
 		defer previous.retire()
 	}
 	next.ctx, next.retire = context.WithCancel(context.Background())
@@ -262,6 +266,16 @@ func (v *TokenVerifier) VerifyToken(token string) (Claims, error) {
 func (v *TokenVerifier) IsSignedWithKey(keyContext context.Context, token string) bool {
 	_, err := v.VerifySignature(token)
 	return err == nil && v.GetKeyContext() == keyContext
+}
+
+// GetKeyReplacementTime reports whether token is signed with the key that the current one has replaced, and when that was.
+func (v *TokenVerifier) GetKeyReplacementTime(token string) (replacedAt time.Time, isReplaced bool) {
+	key := v.key.Load()
+	if key.previousKey == nil {
+		return time.Time{}, false
+	}
+	_, err := newTokenParser(jwt.WithoutClaimsValidation()).Parse(token, func(*jwt.Token) (any, error) { return key.previousKey, nil })
+	return key.loadedAt, err == nil
 }
 
 // VerifySignature is VerifyToken that also accepts an expired token, whose renewals may still be valid.

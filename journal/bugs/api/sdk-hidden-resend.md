@@ -24,11 +24,22 @@ with `UNAVAILABLE`.
 The gateway now says how long ago the token expired. If the call has lasted that long, an earlier copy may have applied, and all three SDKs report `UNAVAILABLE`, or retry with a renewed token.
 A direct call that crosses the expiry is then uncertain too. The rule is tested in `sharedRules`, and the field by `TestRefusalOfAnExpiredTokenHasItsAge`.
 
+## A revocation or a new key before a proxy's resend
+
+These had no age, because a revocation took up to 2.5 s to act. It now [acts on every gateway within a round trip](../tokens/revocation-awaits-poll.md), so a gateway gives the time since it learned of it, in the same
+field. For a token of the previous key it gives the time since it loaded the new one. The three SDKs already apply one rule to that field, and are unchanged.
+
+**Cost.** A direct write that crosses the revocation, or begins within its response's delay after it, is `UNAVAILABLE` instead of `UNAUTHENTICATED`. After a rotation, an invalid token costs a second check of its signature.
+
+**Test.** `TestProxysResendIsUncertainIfTheTokenHasEndedSinceTheFirstCopy`, with a real gateway.
+
 ## Still open
 
-That leaves a revocation, a replaced key, an overload that outlasts the retries, and an expiry within the difference of two gateways' clocks. A revocation has no time, and takes up to 2.5 s to act, so the same rule would hide `UNAUTHENTICATED` from direct calls.
-Answering a revoked token from the stored verdicts would let it probe IDs, and would miss an attempt in flight. Such a resend has the same response as a rejected first attempt, so no rule in the SDK can tell them apart.
-The expected failure is `TestKnownIssueErrorOfAProxysResendIsUncertain`.
+An overload that outlasts the retries has the same response as a refused first attempt, so no rule in the SDK can tell them apart. The gateway cannot either: it refuses a call unread, and the first copy may
+have passed through another one. The error is retryable, and a repetition with the same ID gives the verdict. The expected failure is `TestKnownIssueErrorOfAProxysResendIsUncertain`.
+
+A call can also begin when its token has ended on one gateway but not yet on another: within the difference of their clocks, before a revocation is confirmed, or until each has loaded a new key. A gateway that
+restarts with a new key does not know the previous one. Answering an ended token from the stored verdicts would let it probe IDs, and would miss an attempt in flight.
 
 **Failed attempt.** The unary interceptor reported every error of a write that is no verdict as `UNAVAILABLE`. That test then passed, but
 `TestRetries`, `TestFailedPollIsNoRejectionOfTheClose`, `TestRefusalByHTTPIsNotRetryable` and `TestUndecodedBatchIsTooLarge` failed. A rejected

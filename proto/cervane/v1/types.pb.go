@@ -672,8 +672,8 @@ type Error struct {
 	NextAttempt uint32 `protobuf:"varint,10,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	// Set if an overloaded gateway has refused the call unread. Send it no call but locks and claims for this long.
 	RetryAfterMs int64 `protobuf:"varint,11,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// Set if the token has expired: how long before the gateway's check, rounded up. If the call has lasted that long, a proxy
-	// may have sent it before, and that attempt may have applied.
+	// Set if the token has expired, is revoked or has a replaced key: for how long the gateway has refused it, rounded up. If the
+	// call has lasted that long, a proxy may have sent it before, and that attempt may have applied.
 	ExpiredForMs  int64 `protobuf:"varint,12,opt,name=expired_for_ms,json=expiredForMs,proto3" json:"expired_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/server/auth"
@@ -75,17 +74,30 @@ func (m entryMap) addEntry(entry *pb.RevokedToken) bool {
 }
 
 // coversToken reports whether an entry revokes the token with claims.
-func (m entryMap) coversToken(claims auth.Claims) bool {
+func (m entryMap) coversToken(claims auth.Claims) bool { return m.findCoveringEntry(claims) != nil }
+
+// findCoveringEntry returns an entry that revokes the token with claims, or nil.
+func (m entryMap) findCoveringEntry(claims auth.Claims) *pb.RevokedToken {
 	if len(m) == 0 {
-		return false
+		return nil
 	}
-	isListed := func(tokenID string) bool { return m[tokenID] != nil }
-	if isListed(claims.TokenID) || slices.ContainsFunc(claims.AncestorIDs, isListed) {
-		return true
+	if entry := m[claims.TokenID]; entry != nil {
+		return entry
+	}
+	for _, tokenID := range claims.AncestorIDs {
+		if entry := m[tokenID]; entry != nil {
+			return entry
+		}
 	}
 	if claims.Scope != auth.ScopeParticipant {
-		return false
+		return nil
 	}
 	digest := digestMember(claims.Subject)
-	return claims.Epoch < m[epochPrefix+digest].GetEpoch() || claims.IssuedAtMS <= getLastRevokedIssueMS(m[datedPrefix+digest])
+	if entry := m[epochPrefix+digest]; claims.Epoch < entry.GetEpoch() {
+		return entry
+	}
+	if entry := m[datedPrefix+digest]; claims.IssuedAtMS <= getLastRevokedIssueMS(entry) {
+		return entry
+	}
+	return nil
 }

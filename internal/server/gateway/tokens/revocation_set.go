@@ -74,6 +74,17 @@ func (s *revocationSet) isRevoked(claims auth.Claims) bool {
 	return s.isRevokedLocked(claims)
 }
 
+// getRevocationTime takes the claims of a revoked token, and returns a time by which this gateway knew that.
+func (s *revocationSet) getRevocationTime(claims auth.Claims) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry := s.entries.findCoveringEntry(claims); entry != nil {
+		return s.arrivals[entry.TokenId].addedAt
+	}
+	// The other gateways still accept a token that is revoked only provisionally.
+	return time.Now()
+}
+
 func (s *revocationSet) isRevokedLocked(claims auth.Claims) bool {
 	return s.entries.coversToken(claims) || s.provisional.coversToken(claims)
 }
@@ -223,7 +234,7 @@ func (s *revocationSet) removeSession(ended *session) {
 func (s *revocationSet) cancelRevokedSessionsLocked() {
 	for open := range s.sessions {
 		if s.isRevokedLocked(open.claims) {
-			open.cancel(errTokenRevoked)
+			open.cancel(addEndAge(errTokenRevoked, time.Now()))
 		}
 	}
 }

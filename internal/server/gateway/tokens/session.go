@@ -58,10 +58,10 @@ func (s *Service) StartSession(
 	started := &session{replicator: s.replicator, claims: verified.claims, cancel: cancel}
 	if !s.revocations.addSession(started) {
 		cancel(nil)
-		return nil, nil, errTokenRevoked
+		return nil, nil, addEndAge(errTokenRevoked, s.revocations.getRevocationTime(verified.claims))
 	}
-	expiry := time.AfterFunc(time.Until(verified.claims.ExpiresAt), func() { cancel(errTokenExpired) })
-	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(errTokenKeyReplaced) })
+	expiry := time.AfterFunc(time.Until(verified.claims.ExpiresAt), func() { cancel(addEndAge(errTokenExpired, time.Now())) })
+	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(addEndAge(errTokenKeyReplaced, time.Now())) })
 	client := &access.Caller{Claims: verified.claims, KeyContext: verified.keyContext, Session: started}
 	if access.IsReadOnly(method) {
 		client.RecheckRead = started.recheckRead
@@ -90,7 +90,7 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	s.mutex.Unlock()
 	if isCached && verified.keyContext.Err() == nil {
 		if !time.Now().Before(verified.claims.ExpiresAt) {
-			return verified, addExpiryAge(errTokenExpired, verified.claims)
+			return verified, addEndAge(errTokenExpired, verified.claims.ExpiresAt)
 		}
 		return verified, nil
 	}
@@ -101,8 +101,10 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 		rejection := pb.NewError(apierror.Unauthenticated, "verify the token: %v", err)
 		if errors.Is(err, jwt.ErrTokenExpired) {
 			if claims, err := s.config.Verifier.VerifySignature(token); err == nil {
-				rejection = addExpiryAge(rejection, claims)
+				rejection = addEndAge(rejection, claims.ExpiresAt)
 			}
+		} else if replacedAt, isReplaced := s.config.Verifier.GetKeyReplacementTime(token); isReplaced {
+			rejection = addEndAge(rejection, replacedAt)
 		}
 		return verified, rejection
 	}
@@ -116,10 +118,10 @@ func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
 	return verified, nil
 }
 
-// addExpiryAge returns a copy of rejection with pb.Error.expired_for_ms.
-func addExpiryAge(rejection *pb.Error, expired auth.Claims) *pb.Error {
+// addEndAge returns a copy of rejection with the pb.Error.expired_for_ms of a token that has ended at endedAt.
+func addEndAge(rejection *pb.Error, endedAt time.Time) *pb.Error {
 	rejection = proto.CloneOf(rejection)
-	rejection.ExpiredForMs = max(time.Since(expired.ExpiresAt).Milliseconds(), 0) + 1
+	rejection.ExpiredForMs = max(time.Since(endedAt).Milliseconds(), 0) + 1
 	return rejection
 }
 
