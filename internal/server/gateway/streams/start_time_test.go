@@ -3,6 +3,7 @@ package streams_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -98,26 +100,48 @@ func checkStartBeforeClockChange(t *testing.T, changeClock func(f *apitest.Fixtu
 	startedAt := time.Now()
 	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "early", 1))
 	changeClock(f)
-	var requestIDs []string
-	sendMarker := sync.OnceFunc(func() { f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "marker", 1)) })
+	requestIDs, err := listRequestIDsSince(t, f, startedAt)
+	if err == nil && !slices.Contains(requestIDs, "early") {
+		return fmt.Errorf("the stream has skipped request_id=early, and has request_ids=%q", requestIDs)
+	}
+	return err
+}
+
+// listRequestIDsSince follows ledger 1 from startedAt, up to a deposit that it sends after the first batch.
+func listRequestIDsSince(t *testing.T, f *apitest.Fixture, startedAt time.Time) (requestIDs []string, _ error) {
+	markerID := rand.Text()
+	sendMarker := sync.OnceFunc(func() { f.ApplyWrites(t, apitest.NewDeposit(1, "alice", markerID, 1)) })
 	request := &pb.StreamLedgerEventsRequest{Ledger: 1, FromTip: true, StartAgeMs: time.Since(startedAt).Milliseconds() + 1}
 	err := f.Operator.FollowLedger(apitest.NewTestContext(t), request, func(batch *pb.LedgerEventBatch) error {
 		sendMarker()
 		for _, event := range batch.Events {
 			requestIDs = append(requestIDs, event.GetTransfer().GetRequestId())
 		}
-		if slices.Contains(requestIDs, "marker") {
+		if slices.Contains(requestIDs, markerID) {
 			return errLastEvent
 		}
 		return nil
 	})
-	switch {
-	case !errors.Is(err, errLastEvent):
-		return err
-	case !slices.Contains(requestIDs, "early"):
-		return fmt.Errorf("the stream has skipped request_id=early, and has request_ids=%q", requestIDs)
+	if !errors.Is(err, errLastEvent) {
+		return nil, err
 	}
-	return nil
+	return requestIDs, nil
+}
+
+// The margin for a fast clock is over 1 s. A slow request widens the SDK's own margin, so the start is repeated.
+func TestStartHasNoMarginWhileTheClocksAgree(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	clustertest.WaitUntil(t, func() error {
+		earlierID := rand.Text()
+		f.ApplyWrites(t, apitest.NewDeposit(1, "alice", earlierID, 1))
+		time.Sleep(400 * time.Millisecond)
+		requestIDs, err := listRequestIDsSince(t, f, time.Now())
+		if err == nil && slices.Contains(requestIDs, earlierID) {
+			return errors.New("the stream has a deposit from 400 ms before its start, expected none")
+		}
+		return err
+	})
 }
 
 func TestStartSkipsNoEventWhileTheGroupsTimeRunsFast(t *testing.T) {
