@@ -44,6 +44,10 @@ The cost is a Raft round for each further shard visited: 1.5 visits on average a
 with four. The initial shards still decode and log every submission. The finder's IDs are unique by construction and go to
 any shard, so found cycles scale fully.
 
+While an earlier shard of an ID is down, a gateway refuses its submission although the added shard runs (`TestKnownIssueAddedShardSettlesASubmissionWithoutTheInitialShard`).
+The added shard could read the ID on the ledgers instead, as a shard does after a loss. That was not built: with one more ledger down, a reuse would settle where it is now refused, which trades
+an allowed refusal for a wrong answer. A safe fix must copy the earlier shard's used IDs, which no longer grow once it has logged the new count.
+
 ## What else depended on the counts
 
 - The loss report of a restore read the backup's ledgers only, and would have omitted everything on an added one.

@@ -48,3 +48,9 @@ and an ID that is remembered for too long causes no payment, so the manual now p
 
 **The audit's times.** A look-up now records its time also after the bound. If neither a shard nor a ledger has a time within the bound,
 although the outcome was derivable by then, the audit lists the cycle instead of passing or failing it.
+
+## Still open
+
+A derived refusal has no reason (`TestKnownIssueRefusalWithoutTheShardHasAReason`). If the shard keeps its specific reasons, [no protocol](../bugs/outcomes/one-id-two-verdicts.md#two-reasons-despite-a-common-ledger)
+gives both sides of a partition the same one, and a reason that changes later was the earlier bug. Lists and streams omit such a refusal because their order is the shard's log. A list could add the refusals that the
+ledgers keep for the shard, but that has not been built.

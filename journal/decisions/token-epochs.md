@@ -37,6 +37,16 @@ call's epoch before its own call's key, and begins one more. A token that is iss
 dated rule had the same race under clock skew. Removing it needs a single decider or an epoch that the client names. It never leaves a token valid.
 `TestKnownIssueDelayedAttemptBesideAnotherRevocationEndsNoLaterToken` shows it.
 
+Three repairs without a single decider were examined, and each has the same race one step later:
+
+| Repair | Remainder |
+|---|---|
+| An attempt reads a quorum again after its write, and adds an epoch if another call has overlapped | That write can be the delayed one. |
+| A ledger keeps the first epoch of a call's key | The delayed attempt's gateway has applied its own already, and another ledger may get that one first. |
+| A revocation begins no epoch if none of its tokens has been issued | A token that is signed with `--epoch` leaves no record, and would stay valid. |
+
+The attempts of one call must agree on one number, which is consensus among the ledgers. That is possible, at two more rounds for each revocation, and is not built.
+
 ## Version 6
 
 A gateway of release 0.4.0 drops the epoch when it renews a token, so epochs start only once a ledger logs version 7. Until then a new

@@ -16,3 +16,6 @@ from 2.5 s to about 3 s, and each message of a stream would wait up to 1 s for i
 
 **Tests.** `TestWritesAreAdmittedWithARoundTripAboveTheProbeTimeout`, and the expected failure
 `TestKnownIssueWritesAreAdmittedWithARoundTripAboveTheRevocationDelay`.
+
+**A check in the ledger** of the gateway's position in the revocations was considered too, and not built. It does not replace the recent poll: a ledger beyond a partition lacks the revocation itself, and
+a submission, a move or an operator's call passes no ledger. It would also meet the same timeout of 3 s.
