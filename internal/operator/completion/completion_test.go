@@ -402,6 +402,30 @@ func TestConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
 	}
 }
 
+func TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother(t *testing.T) {
+	t.Parallel()
+	f, ledgers := startFixture(t, "finder_count=1"), []uint32{1, 1, 2}
+	f.depositFunds(1, "erin", amount)
+	f.depositFunds(1, "carol", amount)
+	f.depositFunds(2, "grace", 2*amount)
+	rings := [][]string{{"erin", "frank", "grace"}, {"carol", "dave", "grace"}}
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		for _, payers := range rings {
+			f.settleFoundCycle(payers[0], ledgers, payers...)
+		}
+	})
+	for _, payers := range rings {
+		f.postRing(payers[0], ledgers, payers...)
+	}
+	// The first cycle then also fits through dave, who precedes frank.
+	_, err := f.api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: 1, Debtor: "erin", Id: "later", Creditor: "dave", Amount: amount})
+	require.NoError(t, err)
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1); err != nil || report.InferredLegCount != 4 {
+		t.Fatalf("report=%+v and err=%v, expected four inferred legs", report, err)
+	}
+	f.expectBalances(map[string]int64{"erin": 0, "carol": 0, "grace": 2 * amount})
+}
+
 func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -13,6 +13,8 @@ import (
 // No group knows the member between two lost legs of a found cycle. Any member with both debts makes the cycle whole, as
 // the finder could have chosen it. So the search takes the likeliest one, and the report names it.
 
+const maxSearchRounds = 16
+
 // ledgerPair is a pair's debts on one ledger.
 type ledgerPair struct {
 	ledger uint32
@@ -36,34 +38,61 @@ type partySearch struct {
 // guessParties clears CauseUnknownParty of each of lost whose legs it can give parties with enough debts.
 func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
 	s := &partySearch{debtReader: newDebtReader(c.ledgers), claimedAmounts: map[ledgerPair]int64{}, accounts: map[debtorAccount]*pb.Account{}}
+	var unknown []*lostCycle
 	for _, cycle := range lost {
 		if cycle.isWaiting() && cycle.obstacle == "" {
-			s.claimDebts(cycle, c.target.Number)
+			s.claimDebts(cycle, c.target.Number, func(_ int, leg *pb.Leg) partyPair { return partyPair{leg.Payer, leg.Payee} })
+		} else if cycle.obstacle == CauseUnknownParty && cycle.claim != nil && s.startCycle(cycle, c.target.Number) {
+			unknown = append(unknown, cycle)
 		}
 	}
-	for _, cycle := range lost {
-		if cycle.obstacle != CauseUnknownParty || cycle.claim == nil || !s.startCycle(cycle, c.target.Number) {
-			continue
-		}
-		if err := s.guessPayers(ctx, slices.IndexFunc(s.payers, func(payer string) bool { return payer != "" }), len(s.payers), 0); err != nil {
+	// One cycle's likeliest member can take the only debt of another, so the cycles without parties choose first in the next round.
+	var best map[*lostCycle][]string
+	knownAmounts := s.claimedAmounts
+	for range maxSearchRounds {
+		s.claimedAmounts = maps.Clone(knownAmounts)
+		guesses, err := s.guessInOrder(ctx, unknown, c.target.Number)
+		if err != nil {
 			return err
 		}
-		if s.bestPayers == nil {
-			continue
+		if len(guesses) > len(best) {
+			best = guesses
 		}
+		previous := slices.Clone(unknown)
+		slices.SortStableFunc(unknown, func(left, right *lostCycle) int { return min(len(guesses[left]), 1) - min(len(guesses[right]), 1) })
+		if slices.Equal(unknown, previous) {
+			break
+		}
+	}
+	for cycle, payers := range best {
 		for index, leg := range cycle.iterateLegs(c.target.Number) {
-			leg.Payer, leg.Payee = s.bestPayers[index], s.bestPayers[(index+1)%len(cycle.Legs)]
+			leg.Payer, leg.Payee = payers[index], payers[(index+1)%len(payers)]
 		}
 		cycle.obstacle = ""
-		s.claimDebts(cycle, c.target.Number)
 	}
 	return nil
 }
 
-func (s *partySearch) claimDebts(cycle *lostCycle, ledger uint32) {
-	for _, leg := range cycle.iterateLegs(ledger) {
+// guessInOrder returns the payers of each of cycles for which the earlier ones have left enough debts.
+func (s *partySearch) guessInOrder(ctx context.Context, cycles []*lostCycle, ledger uint32) (map[*lostCycle][]string, error) {
+	guesses := map[*lostCycle][]string{}
+	for _, cycle := range cycles {
+		s.startCycle(cycle, ledger)
+		if err := s.guessPayers(ctx, slices.IndexFunc(s.payers, func(payer string) bool { return payer != "" }), len(s.payers), 0); err != nil {
+			return nil, err
+		}
+		if payers := s.bestPayers; payers != nil {
+			guesses[cycle] = payers
+			s.claimDebts(cycle, ledger, func(index int, _ *pb.Leg) partyPair { return partyPair{payers[index], payers[(index+1)%len(payers)]} })
+		}
+	}
+	return guesses, nil
+}
+
+func (s *partySearch) claimDebts(cycle *lostCycle, ledger uint32, getParties func(index int, leg *pb.Leg) partyPair) {
+	for index, leg := range cycle.iterateLegs(ledger) {
 		if leg.GetPurpose() == nil {
-			s.claimedAmounts[ledgerPair{ledger, partyPair{leg.Payer, leg.Payee}}] += swap.GetLegAmount(leg, cycle.Amount)
+			s.claimedAmounts[ledgerPair{ledger, getParties(index, leg)}] += swap.GetLegAmount(leg, cycle.Amount)
 		}
 	}
 }

@@ -313,6 +313,20 @@ func TestMembersRepeatOnlyThePaymentsThatFundAWaitingLeg(t *testing.T) {
 	transferFunds("dave", "bob", 1, codeSuccess)
 }
 
+func TestRepeatedCancellationDoesNotOvertakeAWaitingPayment(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "invoice", Creditor: "dave", Amount: 100})
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "carol", Payee: "bob", Cash: 160}))
+	for _, expected := range []pb.ErrorCode{codePaymentsSuspended, codeSuccess} {
+		f.expectCode(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 40}, expected)
+		f.expectCode(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"}, expected)
+		f.requireAccepted(finishCompletion)
+	}
+	f.expectFunds("dave", 40, 0, 0)
+}
+
 func TestLostLegOfALaterDayIsCompletedWhileTheCopysCloseHasBegun(t *testing.T) {
 	t.Parallel()
 	f, reserve := newFundedFixture(t), buildLastLeg("s", "x", 30)

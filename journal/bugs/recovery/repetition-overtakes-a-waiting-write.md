@@ -1,0 +1,19 @@
+# A repeated cancellation overtook the writes that it had followed
+
+**Found by** an independent check of a record, with accepted losses under load.
+
+**Symptom.** A member had paid 400 of a debt and cancelled the rest. Repeated in order while another pair's leg waited, the payment was deferred, and the cancellation wrote off everything.
+With the shard lost too, a cancellation removed the debt of a leg whose parties were unknown, and its cycle stayed split. In a second case, the guess of one cycle's middle member took the only debt of another cycle.
+
+**Cause.** The ledger deferred every payment, but only the cancellations of pairs with a known waiting leg. The search gave each cycle its likeliest member, in one pass.
+
+**Fix.** No debt is cancelled while the ledger awaits its legs; a cancellation never funds one. A repeated reduction cannot go below what its debt had paid, so that rule stays.
+The search repeats, for up to 16 rounds, with the cycles that found no parties first, and keeps the round that completes most.
+
+**Cost.** Members cannot cancel debts on that ledger until `complete-legs` has succeeded. The search can take 16 times as long while a cycle has no parties.
+
+**Tests.** `TestRepeatedCancellationDoesNotOvertakeAWaitingPayment`, `TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother`.
+
+## Still open
+
+A guess is paid at once, so one from an earlier run, before every post was repeated, can still take another cycle's debt. A further debt of that pair then completes the cycle.
