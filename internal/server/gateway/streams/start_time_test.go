@@ -131,7 +131,7 @@ func listRequestIDsSince(t *testing.T, f *apitest.Fixture, startedAt time.Time) 
 // The margin for a fast clock is over 1 s. A slow request widens the SDK's own margin, so the start is repeated.
 func TestStartHasNoMarginWhileTheClocksAgree(t *testing.T) {
 	t.Parallel()
-	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0")
+	f := apitest.StartFixture(t, "replica_count=1", "ledger_count=1", "finder_count=0", "max_clock_skew=0s")
 	clustertest.WaitUntil(t, func() error {
 		earlierID := rand.Text()
 		f.ApplyWrites(t, apitest.NewDeposit(1, "alice", earlierID, 1))
