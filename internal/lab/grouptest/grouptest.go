@@ -31,6 +31,13 @@ func StartRegistryGroup(t *testing.T, options ...grpc.DialOption) *groupclient.G
 func StartSingleMemberGroup(
 	t *testing.T, name string, stateMachine machine.StateMachine, options ...grpc.DialOption,
 ) *replica.Client {
+	return StartMember(t, name, stateMachine, machine.RoleGateway, options...)()
+}
+
+// StartMember is StartSingleMemberGroup for any number of clients, which have callerRole and end with the test.
+func StartMember(
+	t *testing.T, name string, stateMachine machine.StateMachine, callerRole machine.Role, options ...grpc.DialOption,
+) (newClient func() *replica.Client) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -42,18 +49,20 @@ func StartSingleMemberGroup(
 		StateMachine: stateMachine,
 		Permit:       replica.PermitGenesis,
 		Identify: func(context.Context) (replica.Caller, error) {
-			return replica.Caller{Role: machine.RoleGateway}, nil
+			return replica.Caller{Role: callerRole}, nil
 		},
 	})
 	require.NoError(t, err)
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(replica.MaxMessageBytes))
 	member.Register(server)
 	go server.Serve(listener) //nolint:errcheck // It fails only when the test stops it.
-	client := replica.NewClient(replica.ClientConfig{Group: name, Members: members, SubmitTimeout: time.Minute})
 	t.Cleanup(func() {
-		client.Close()
 		server.Stop()
 		require.NoError(t, errors.Join(member.Stop(), connection.Close()))
 	})
-	return client
+	return func() *replica.Client {
+		client := replica.NewClient(replica.ClientConfig{Group: name, Members: members, SubmitTimeout: time.Minute})
+		t.Cleanup(client.Close)
+		return client
+	}
 }

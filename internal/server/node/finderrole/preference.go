@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/base/speedprobe"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/succession"
@@ -74,7 +73,7 @@ func (r *Role) GetCandidacy(ctx context.Context, request *pb.GetFinderStatusRequ
 	}
 	candidacy := proto.CloneOf(r.candidacy.Load())
 	if request.GetMeasuresSpeed() {
-		candidacy.BusyShare = speedprobe.MeasureShare()
+		candidacy.BusyShare = r.measureShare()
 	}
 	return candidacy, nil
 }
@@ -159,7 +158,7 @@ func (r *Role) pollCandidates(ctx context.Context, candidates []*succession.Cand
 		}
 	}
 	if measuresSpeed {
-		own.BusyShare = speedprobe.MeasureShare()
+		own.BusyShare = r.measureShare()
 	}
 	polls.Wait()
 	return candidates

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/fairshare"
+	"github.com/cervane/cervane/internal/base/speedprobe"
 	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
@@ -82,12 +83,14 @@ type Role struct {
 	explainSlots *fairshare.Queue
 	planMeter    stage.Meter
 	backlog      backlogMeter
+	// measureShare is speedprobe.MeasureShare, except in tests.
+	measureShare func() float32
 }
 
 // Start starts the role's tasks. The caller registers the result as its pb.FinderServiceServer.
 func Start(config Config) *Role {
 	role := &Role{
-		config: config, explainSlots: fairshare.NewQueue(explainSlotCount),
+		config: config, explainSlots: fairshare.NewQueue(explainSlotCount), measureShare: speedprobe.MeasureShare,
 		exitedHolders: make(chan string, 1), handoverStarts: make(chan struct{}, 1),
 	}
 	role.view.Store(newView(role))
