@@ -14,7 +14,6 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestSlowLedgerLowersTheAdmissionLimit(t *testing.T) {
@@ -184,12 +183,13 @@ func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
 	require.NoError(t, checkBurstSettles(t, 2_000, 5_000))
 }
 
-func TestKnownIssueBurstForASlowerAgentSettles(t *testing.T) {
-	knownissue.ExpectFailure(t, "PARTICIPANT_TIMEOUT", checkBurstSettles(t, 500, 1_500))
+func TestBurstForASlowerAgentSettles(t *testing.T) {
+	require.NoError(t, checkBurstSettles(t, 500, 1_500))
+	require.NoError(t, checkBurstSettles(t, 20, 60))
 }
 
-// checkBurstSettles submits cycleCount cycles, and lets their self-locking payer lock for four round trips of 2.5 s.
-func checkBurstSettles(t *testing.T, locksPerRoundTrip, cycleCount int) error {
+// prepareBurst returns cycleCount funded submissions, each of which bob must lock.
+func prepareBurst(t *testing.T, cycleCount int) (*sim.Cluster, []*pb.CycleSubmission) {
 	cluster := sim.NewCluster(t)
 	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 2}}
 	cluster.Deposit(int64(cycleCount), hops...)
@@ -200,17 +200,55 @@ func checkBurstSettles(t *testing.T, locksPerRoundTrip, cycleCount int) error {
 	for index := range submissions {
 		submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 1, Legs: legs}
 	}
+	return cluster, submissions
+}
+
+// lockAsBob locks the first maxCount of submissions that have reserved their legs.
+func lockAsBob(cluster *sim.Cluster, submissions []*pb.CycleSubmission, maxCount int) {
+	var locks []*pb.LedgerCommand
+	for _, submission := range submissions {
+		if id := submission.SubmissionId; len(locks) < maxCount && cluster.CountLegs(id, pb.LegReserved) == len(submission.Legs) {
+			locks = append(locks, buildLockOfBob(cluster, id))
+		}
+	}
+	cluster.GetLedger(2).Execute(machine.RoleGateway, locks...)
+}
+
+func expectParticipantTimeout(t *testing.T, cluster *sim.Cluster, id string) {
+	t.Helper()
+	if cycle := cluster.Shard.GetCycle(id); cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT {
+		t.Errorf("cycle={%v}, expected PARTICIPANT_TIMEOUT", cycle)
+	}
+}
+
+func TestAgentWithoutABacklogThatDeclinesGetsNoFurtherAttempt(t *testing.T) {
+	cluster, submissions := prepareBurst(t, 61)
+	cluster.Submit(submissions[0])
+	for batch := range slices.Chunk(submissions[1:], 10) {
+		cluster.Submit(batch...)
+		cluster.RunFor(700 * time.Millisecond)
+		lockAsBob(cluster, batch, len(batch))
+	}
+	cluster.RunFor(300 * time.Millisecond)
+	expectParticipantTimeout(t, cluster, "0")
+}
+
+func TestBurstIsRefusedOnceItsAgentStops(t *testing.T) {
+	cluster, submissions := prepareBurst(t, 100)
+	cluster.Submit(submissions...)
+	cluster.RunFor(2 * time.Second)
+	lockAsBob(cluster, submissions, 50)
+	cluster.RunFor(6 * time.Second)
+	expectParticipantTimeout(t, cluster, "99")
+}
+
+// checkBurstSettles submits cycleCount cycles, and lets their self-locking payer lock for four round trips of 2.5 s.
+func checkBurstSettles(t *testing.T, locksPerRoundTrip, cycleCount int) error {
+	cluster, submissions := prepareBurst(t, cycleCount)
 	cluster.Submit(submissions...)
 	for range 4 {
 		cluster.RunFor(2500 * time.Millisecond)
-		var locks []*pb.LedgerCommand
-		for _, submission := range submissions {
-			id := submission.SubmissionId
-			if len(locks) < locksPerRoundTrip && cluster.CountLegs(id, pb.LegReserved) == len(legs) {
-				locks = append(locks, buildLockOfBob(cluster, id))
-			}
-		}
-		cluster.GetLedger(2).Execute(machine.RoleGateway, locks...)
+		lockAsBob(cluster, submissions, locksPerRoundTrip)
 	}
 	for _, submission := range submissions {
 		if cycle := cluster.Shard.GetCycle(submission.SubmissionId); cycle.Status != settled {

@@ -23,7 +23,7 @@ type cycle struct {
 	allLegs, pairLegs wire.LegSet
 	// selfLockingLegs holds the legs that have awaited their payers in any attempt.
 	selfLockingLegs wire.LegSet
-	// lockWindowLegs count toward their keys of Driver.awaitedLockCounts.
+	// lockWindowLegs count toward the windows of lockWindowEntries.
 	lockWindowLegs wire.LegSet
 	// hasEarlierUse is true if a ledger knows the ID from a submission that the shard has lost.
 	hasEarlierUse bool
@@ -32,9 +32,9 @@ type cycle struct {
 	digest uint64
 	// earlierUse is nil unless readEarlierUse needs it.
 	earlierUse *earlierUseQuery
-	// lockWindowKeys is indexed by leg, and is nil until the cycle has entered the windows.
-	lockWindowKeys *[swap.MaxHops]uint64
-	record         coordinator.Record
+	// lockWindowEntries is indexed by leg, and is nil until the attempt has entered the windows.
+	lockWindowEntries *[swap.MaxHops]lockWindowEntry
+	record            coordinator.Record
 	// allocations has the wire.Allocations that the ledgers chose for the pair legs. They alias the ledgers' answers.
 	allocations [swap.MaxHops]string
 	_           [16]byte

@@ -59,8 +59,8 @@ type Driver struct {
 	// sweepPosition is the index in usedSlots at which the next tick continues.
 	sweepPosition int
 	takeover      takeover
-	// awaitedLockCounts is keyed by the hash of a payer; see enterLockWindows.
-	awaitedLockCounts map[uint64]int
+	// lockWindows is keyed by the hash of a payer; see enterLockWindows.
+	lockWindows map[uint64]*lockWindow
 
 	// update collects the next proposal if hasUpdate is true. proposals holds the complete ones.
 	update    pb.DriverUpdate
@@ -106,7 +106,7 @@ func New(config Config, initial coordinator.Changes, standby Standby, nowMS int6
 		nextRetainMS:    nowMS,
 		lastTickMS:      nowMS - TickIntervalMS,
 
-		awaitedLockCounts: map[uint64]int{},
+		lockWindows: map[uint64]*lockWindow{},
 	}
 	for ledger := range d.links {
 		d.links[ledger] = link{ledger: uint32(ledger), health: health{isUnavailable: true}}
@@ -158,7 +158,8 @@ func (d *Driver) handleRecord(record *coordinator.Record) {
 		d.beginAttempt(tracked, record)
 	case tracked.attempt != record.Terms.Attempt:
 		d.byHashlock.Remove(hashHashlock(&tracked.record.Terms.Hashlock), record.Slot)
-		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]string{}
+		d.leaveLockWindows(tracked, tracked.allLegs)
+		tracked.attemptProgress, tracked.allocations, tracked.lockWindowEntries = attemptProgress{}, [swap.MaxHops]string{}, nil
 		d.beginAttempt(tracked, record)
 	case tracked.record.Phase != record.Phase:
 		tracked.proposal = proposal{}

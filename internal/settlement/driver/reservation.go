@@ -156,17 +156,23 @@ func (d *Driver) acquireLeg(c *cycle, index int) bool {
 
 // lockLegs waits for the payers that lock for themselves, and then locks the other legs.
 func (d *Driver) lockLegs(c *cycle) {
+	if !c.lockDeadline.isStarted() {
+		c.copyLockWindows()
+	}
 	switch awaited := c.awaitsPayer; {
 	case awaited == 0:
 		d.requestOnLegs(c, taskLock, c.selectLegs(pb.LegReserved, pb.LegReserved))
-	case c.lockDeadline.hasPassed(d.nowMS, d.config.LockTimeout.Milliseconds()):
+	case !c.lockDeadline.hasPassed(d.nowMS, d.config.LockTimeout.Milliseconds()):
+		d.pollLegs(c, awaited)
+	case c.awaitsOnlyBusyAgents():
+		// The other payers get their funds back on time, and the cycle queues again.
+		d.proposeDecision(c, proposal{kind: proposalSupersede})
+	default:
 		d.proposeDecision(c, proposal{
 			kind:         proposalAbort,
 			reason:       pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
 			blockingLegs: awaited,
 		})
-	default:
-		d.pollLegs(c, awaited)
 	}
 }
 

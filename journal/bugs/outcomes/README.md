@@ -2,7 +2,7 @@
 
 - [An added shard refused its first cycles](added-shard-refuses-cycles.md)
 - [One dead ledger stopped an agent on every ledger](agent-blocked-by-dead-ledger.md)
-- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md) (known issue)
+- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md)
 - [Eight dead ledgers starved an agent's locks on healthy ledgers](agent-starved-by-many-dead-ledgers.md)
 - [A refund by the shard loses the lock reports](cancellation-drops-lock-reports.md)
 - [A shard held an escrow although every ledger had answered EXPIRED](cancellation-needed-stopped-ledger.md)

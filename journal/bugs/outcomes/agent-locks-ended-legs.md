@@ -40,7 +40,24 @@ The burst of 30,000 cycles on such a machine was not repeated.
 **Fix.** The first attempt shows which payers lock for themselves. The second one then waits, holding nothing, until each has fewer than 2,000 undecided cycles.
 A later lock timeout for a payer that is making progress was the other option, but it would let that payer hold others' funds for longer.
 
-**Cost.** Beyond 2,000 submitted cycles, a silent payer's are refused in rounds of `lock_timeout`, until the decision's deadline. The number does not follow the agent's
-speed, so an agent that cannot lock 2,000 legs within `lock_timeout` still misses some. The burst was not repeated on real processes.
+**Cost.** Beyond 2,000 submitted cycles, a silent payer's are refused in rounds of `lock_timeout`, until the decision's deadline. The burst was not repeated on real processes.
 
 **Test.** `TestBurstBeyondAnAgentsCapacitySettles`: of 5,000 cycles, those from the 2,001st on were refused.
+
+## A burst for a slower agent
+
+**Cause.** The 2,000 do not follow the agent's speed, and a cycle whose lock timed out was refused even if the agent was working through its backlog.
+
+| Option | Verdict |
+|---|---|
+| A window that starts small and grows | Not built. An agent that locks all of its window just in time looks like one that could lock four times that, so any growth causes refusals, and none starves a fast agent. |
+| A later timeout for a busy agent | Not built. It breaks the bound of `lock_timeout` on an attempt. |
+| **A further attempt** | Chosen. The timed-out attempt releases every leg, and the cycle queues again while it holds nothing. |
+
+**Fix.** A submitted cycle gets a further attempt if each payer that it awaits has locked at least 8 other legs during the timeout, from a backlog of at least half as many.
+An absent agent, and one that declines a cycle while it keeps up with the others, still cause `PARTICIPANT_TIMEOUT` after `lock_timeout`. The decision's deadline ends the attempts.
+
+**Cost.** Such a cycle can reserve its other payers' funds again and again for up to 25 s, and so can one that an agent with a backlog declines. Only operators submit cycles. Nothing changes for found cycles.
+It was not measured on real processes.
+
+**Tests.** `TestBurstForASlowerAgentSettles`, `TestAgentWithoutABacklogThatDeclinesGetsNoFurtherAttempt` and `TestBurstIsRefusedOnceItsAgentStops`.
