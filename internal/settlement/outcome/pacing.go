@@ -98,7 +98,7 @@ func (t *Tracker) advanceQueue() {
 			break
 		}
 	}
-	for class := classDominantLedger; class < queueClassCount; class++ {
+	for class := classCounterparty; class < queueClassCount; class++ {
 		for t.queue.waitersByClass[class].GetLength() > 0 && t.queue.reservedCounts[class] < capacityCount/reservedCapacityDivisor {
 			pending := t.queue.popWaiter(class)
 			released, pending.usesReservedCapacity = append(released, pending), true

@@ -126,9 +126,31 @@ func startBacklogOfAbsentAgent(t *testing.T) *gateway {
 	return g
 }
 
-func TestKnownIssueBacklogOfAnAbsentAgentDelaysNoCounterparty(t *testing.T) {
-	knownissue.ExpectFailure(t, "after 1 s, expected SETTLED", checkSettlementWithoutQueueing(
+func TestBacklogOfAnAbsentAgentDelaysNoCounterparty(t *testing.T) {
+	require.NoError(t, checkSettlementWithoutQueueing(
 		t, startBacklogOfAbsentAgent(t), "counterparty", sim.Hop{Payer: "alice", Ledger: 3}, sim.Hop{Payer: "dave", Ledger: 4}))
+}
+
+func TestKnownIssueBacklogOfManyAbsentAgentsDelaysNoOtherPayer(t *testing.T) {
+	const agentCount, cycleCount = 16, 2 * swap.BaseInFlight
+	cluster := sim.NewCluster(t)
+	var legsByAgent [agentCount][]*pb.Leg
+	for agent := range agentCount {
+		hops := []sim.Hop{{Payer: fmt.Sprint("partner-", agent), Ledger: 1}, {Payer: fmt.Sprint("absent-", agent), Ledger: 2}}
+		cluster.Deposit(cycleCount, hops...)
+		cluster.WithdrawMandate(hops[1])
+		legs := cluster.PostCycle("debt", cycleCount, hops...).Legs
+		legs[0].Allocations[0].Amount, legs[1].Allocations[0].Amount = 1, 1
+		legsByAgent[agent] = legs
+	}
+	backlog := make([]*pb.CycleSubmission, cycleCount)
+	for index := range backlog {
+		backlog[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 1, Legs: legsByAgent[index%agentCount]}
+	}
+	g := newGateway(t, cluster)
+	g.startSubmissions(backlog...)
+	knownissue.ExpectFailure(t, "after 1 s, expected SETTLED", checkSettlementWithoutQueueing(
+		t, g, "other-payers", sim.Hop{Payer: "carol", Ledger: 1}, sim.Hop{Payer: "dave", Ledger: 2}))
 }
 
 func TestBacklogOfAnAbsentAgentDelaysNoOtherPayer(t *testing.T) {

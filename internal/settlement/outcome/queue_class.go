@@ -14,9 +14,12 @@ import (
 type queueClass uint8
 
 const (
-	// classDominantPayer has a payer of over 1/dominantPayerDivisor of the unanswered submissions, and no reserved capacity.
-	classDominantPayer queueClass = iota
-	// classDominantLedger has no such payer, but a ledger of over 1/dominantLedgerDivisor of them.
+	// A dominant payer has over 1/dominantPayerDivisor of the unanswered submissions. So has the combination of dominant
+	// payers of a submission of classDominantPayers, which has no reserved capacity.
+	classDominantPayers queueClass = iota
+	// classCounterparty has a rarer combination, such as an absent payer's main counterparty without that payer.
+	classCounterparty
+	// classDominantLedger has no dominant payer, but a ledger of over 1/dominantLedgerDivisor of them.
 	classDominantLedger
 	classUnrelated
 	queueClassCount
@@ -31,6 +34,8 @@ type resourceKeys struct {
 	payerBuckets [swap.MaxHops]uint16
 	ledgers      wire.LedgerSet
 	hopCount     uint8
+	// combinationBucket identifies the payers that were dominant when the submission arrived. It is 0 if none was.
+	combinationBucket uint16
 }
 
 func buildResourceKeys(submission *wire.Submission) resourceKeys {
@@ -46,12 +51,13 @@ func buildResourceKeys(submission *wire.Submission) resourceKeys {
 type resourceDemand struct {
 	totalCount int32
 	// countsByLedger is indexed by ledger - 1.
-	countsByLedger [wire.MaxLedgers]int32
-	countsByPayer  [payerBucketCount]int32
+	countsByLedger                     [wire.MaxLedgers]int32
+	countsByPayer, countsByCombination [payerBucketCount]int32
 }
 
 func (d *resourceDemand) addCounts(keys *resourceKeys, delta int32) {
 	d.totalCount += delta
+	d.countsByCombination[keys.combinationBucket] += delta
 	for _, bucket := range keys.payerBuckets[:keys.hopCount] {
 		d.countsByPayer[bucket] += delta
 	}
@@ -60,11 +66,32 @@ func (d *resourceDemand) addCounts(keys *resourceKeys, delta int32) {
 	}
 }
 
-func (d *resourceDemand) classifySubmission(keys *resourceKeys) queueClass {
+// addSubmission sets keys.combinationBucket, and counts the submission.
+func (d *resourceDemand) addSubmission(keys *resourceKeys) {
+	keys.combinationBucket = d.findCombinationBucket(keys)
+	d.addCounts(keys, 1)
+}
+
+// findCombinationBucket does not depend on the order of the payers.
+func (d *resourceDemand) findCombinationBucket(keys *resourceKeys) uint16 {
+	sum := 0
 	for _, bucket := range keys.payerBuckets[:keys.hopCount] {
 		if d.countsByPayer[bucket] > d.totalCount/dominantPayerDivisor {
-			return classDominantPayer
+			sum += int(bucket) + 1
 		}
+	}
+	if sum == 0 {
+		return 0
+	}
+	return uint16(1 + sum%(payerBucketCount-1))
+}
+
+func (d *resourceDemand) classifySubmission(keys *resourceKeys) queueClass {
+	if bucket := d.findCombinationBucket(keys); bucket != 0 {
+		if d.countsByCombination[bucket] > d.totalCount/dominantPayerDivisor {
+			return classDominantPayers
+		}
+		return classCounterparty
 	}
 	for ledgers := uint64(keys.ledgers); ledgers != 0; ledgers &= ledgers - 1 {
 		if d.countsByLedger[bits.TrailingZeros64(ledgers)] > d.totalCount/dominantLedgerDivisor {

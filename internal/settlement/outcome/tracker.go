@@ -161,7 +161,7 @@ func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) (admitted,
 			admitted = append(admitted, pending)
 			t.addWaiterLocked(pending, isHeldBack, now)
 		}
-		t.queue.demand.addCounts(&pending.resources, 1)
+		t.queue.demand.addSubmission(&pending.resources)
 	}
 	t.config.OnRegistered(waiterCount - len(rejected))
 	return admitted, rejected

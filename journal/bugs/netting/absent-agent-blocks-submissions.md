@@ -22,8 +22,17 @@ This needs no diagnosis of the backlog, and so no timeout. A leg leaves its lock
 
 **Cost.** A backlog of many payers keeps up to 1.25 times the limit in flight, and at most 1.5 times. Each submission updates a counter for each payer and ledger.
 
+## The main counterparties
+
+**Cause.** A payer of over 1/8 of the backlog could not be told from the absent one, so its other submissions queued behind the backlog.
+
+**Fix.** The gateway also counts the submissions by their combination of dominant payers. Those of the backlog include the absent payer, so a counterparty's other submissions have a rare combination, and get a third reserved quarter.
+
+**Cost.** One more counter for each submission, and at most 1.75 times the limit in flight instead of 1.5. It was not measured on real processes.
+
+**Test.** `TestBacklogOfAnAbsentAgentDelaysNoCounterparty`.
+
 ## Still open
 
-A payer of over 1/8 of the backlog cannot be told from the absent one, so its other submissions queue behind the backlog: `TestKnownIssueBacklogOfAnAbsentAgentDelaysNoCounterparty`.
-By the same rule, eight or more absent agents with equal shares fill the reserved capacity.
+Eight or more absent agents with equal shares of a backlog have no dominant payer, so they fill the reserved capacity of the other submissions on their ledgers: `TestKnownIssueBacklogOfManyAbsentAgentsDelaysNoOtherPayer`.
 The absent payer's own cycles time out at 2,000 in 3 s: the batch took 18 s, and 946 of it got `OVERLOADED`, with their IDs unused.
