@@ -60,7 +60,7 @@
 - [History layout](history-layout.md)
 - [Plan and bound with the hop limit](hop-limit.md)
 - [One search for the distances to 64 hubs](hub-distances.md)
-- [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md) (known issue)
+- [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)
 - [A busy heap gets its huge pages back](huge-page-repair.md)
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [One function decides whether two IDs are the same](id-spellings.md) (known issue)
@@ -96,7 +96,7 @@
 - [Recovering from members' overload, and from a gateway's failure](overload-recovery.md) (known issue)
 - [Under overload the gateway refuses first](overload.md)
 - [Roles leave an overloaded or starved machine](overloaded-roles.md)
-- [The number of obligations that a leg pays](pair-window.md) (known issue)
+- [The number of obligations that a leg pays](pair-window.md)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Peak memory against release 0.4.0](peak-memory.md)
 - [Pending withdrawals and deposits in bulk](pending-withdrawals.md)

@@ -8,7 +8,7 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// See journal/decisions/hub-sweep.md#the-remainder.
+// See journal/bugs/netting/exact-balance-leak.md.
 func TestKnownIssueAmountsOfCyclesRevealNoExactBalance(t *testing.T) {
 	f := newFixture(t, newConfig())
 	f.depositFunds(1, "victim", victimBalance)

@@ -24,7 +24,7 @@
 - [One member could exhaust a gateway](member-exhausts-gateway.md)
 - [One member stopped a ledger with small writes](member-stops-ledger.md)
 - [Posts were accepted until the memory ended](memory-exhausted-by-posts.md)
-- [Memory had no stated bound under an overload of posts](memory-under-posts.md) (known issue)
+- [Memory had no stated bound under an overload of posts](memory-under-posts.md)
 - [`node replace` blocked the upgrade from 0.2.0](new-keys-in-cluster-file.md)
 - [Lists had one item a page after a large entry](one-item-pages.md)
 - [Three faults of a participant's stream](participant-stream.md)

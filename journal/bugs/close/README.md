@@ -46,4 +46,4 @@
 - [A statement at the horizon had entries without their reference](statement-missing-reference.md)
 - [A confirmed change of the time zone missed ledgers](time-zone-misses-ledgers.md)
 - [A final statement showed a held debt as not held](unpaid-hold-lost.md)
-- [A routine debt took an urgent debt's funds](urgent-debt-order.md) (known issue)
+- [A routine debt took an urgent debt's funds](urgent-debt-order.md)

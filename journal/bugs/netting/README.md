@@ -9,8 +9,8 @@
 - [An added ledger inherited a cap from another currency](cap-in-new-currency.md)
 - [The finder's checkpoint restored a rejection that a mandate had ended](checkpoint-ignores-mandate.md)
 - [An escrow cap or the dust rule blocked funded cycles](dust-blocks-funded-cycles.md)
-- [Fundable cycles waited for good under the dust rule](dust-waits.md)
-- [A member learned another's exact balance](exact-balance-leak.md)
+- [Fundable cycles waited for good under the dust rule](dust-waits.md) (known issue)
+- [A member learned another's exact balance](exact-balance-leak.md) (known issue)
 - [The exhaustive dust pass delayed short cycles](exhaustive-dust-pass-delay.md)
 - [`explain` missed a held debt, and all but a pair's oldest 64](explain-misses-debts.md)
 - [`explain` gave false shortfalls and causes](false-explanations.md)

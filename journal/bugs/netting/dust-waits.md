@@ -52,3 +52,15 @@ Funds below 1/16,384 of their debts get no renewal: a cent that circulates throu
 obligations before, 272,304 and 186,397 after; idle after 6.4 s and 5.4 s. Busy accounts post often, which renews them anyway.
 
 **Tests.** `TestCirculatingCashClearsItsDebts` and `TestCashThatCannotClearItsDebtsStopsCirculating`.
+
+## Still open
+
+`TestKnownIssueCycleThatLittleCashFundsIsNetted` has 96 minor units among debts of 10^9. Clearing them takes 2 x 10^7 cycles in sequence, which is 120 days at 0.5 s each, even without any limit on their pace.
+
+| Option | Verdict |
+|---|---|
+| Renew such accounts too, at intervals that double up to a day | Not built. It would pass that test and clear nothing: 16 cycles a day need 3,400 years. |
+| Lend the missing cash for one swap | Not built. It needs a lender that bears the risk of a deviating payer, which the brief does not have. [Funding advice](../../../docs/guides/funding-advice.md) names the deposit instead. |
+
+The limit of 200 million steps ends one pass of a sweep, or one search of the dust pass. Without it, a graph that is built to defeat the search would stop all netting for as long as the pass runs, because a pass
+cannot be resumed. That was not changed.

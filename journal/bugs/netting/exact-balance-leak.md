@@ -14,3 +14,21 @@ account is empty still learns the sum, which no netting can hide.
 for each discharged debt instead of 1.35; it was not repeated.
 
 **Test.** `TestRemainderFollowsOnlyALockedCycleAndIsRounded`, which replaces the test that demanded the exact cycle.
+
+## Still open
+
+No choice of amounts can hide the sum while netting leaves no fundable cycle. Let A have a balance B on ledger 1 and owe only M there, more than B. Let M owe A as much on ledger 2, with ample funds.
+
+1. While A has one minor unit on ledger 1, A-M-A is fundable, so a complete netting goes on until A has none.
+2. Ledger 1 conserves funds, and A pays only M. So M's own balance on ledger 1 rises by exactly B.
+3. M reads its own balance. It needs no cycle's amount, so rounding, merging, noise and delays change nothing.
+
+A partial intraday payment is the same case with one hop. The brief's promises do not demand step 1, so a design exists that gives it up: a secret remainder that is never netted.
+
+| Option | Verdict |
+|---|---|
+| A secret share of the present balance stays unused | Hides nothing. The next cycle starts from what is left, so the sum converges to B. |
+| A secret share of the highest balance stays unused | Hides B to within that share. It leaves that share of every scarce account idle, up to 3% for today's rounding, and fundable cycles open for good. A debtor that has deposited exactly what it must pay would not pay. Not built. |
+| The member sets a `cash_reserve` | Exists, and has the same effect for that member alone. It is no default, so it is no fix. |
+
+M learns only a balance that it has received in full, and for which it has paid as much. `TestKnownIssueAmountsOfCyclesRevealNoExactBalance` shows it.

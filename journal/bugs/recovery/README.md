@@ -13,7 +13,7 @@
 - [Three caches outlived what they described](caches-after-a-loss.md)
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
-- [A repeated write closed a debt before its repeated raise](debt-closes-before-its-raise.md)
+- [A repeated write closed a debt before its repeated raise](debt-closes-before-its-raise.md) (known issue)
 - [A group that continues empty during an upgrade ends the way back](empty-group-during-an-upgrade.md) (known issue)
 - [A healthy group reported a loss during a start](false-loss-report.md)
 - [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)

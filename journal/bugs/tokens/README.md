@@ -20,7 +20,7 @@
 - [A checked revocation missed a token that another gateway had not recorded](revocation-misses-unrecorded-token.md)
 - [A member's revocation outlasts a short deadline during two outages](revocation-outlasts-deadline.md)
 - [A member's revocation without the registry claimed to cover every token](revocation-without-registry.md)
-- [A revoked token worked on a gateway that reached only shards](revoked-operator-without-ledgers.md)
+- [A revoked token worked on a gateway that reached only shards](revoked-operator-without-ledgers.md) (known issue)
 - [A revoked token's read was answered when its gateway's partition ended](revoked-read-after-partition.md)
 - [A revoked token withdrew funds through a gateway that had been paused or cut off](revoked-token-on-stale-gateway.md)
 - [A revoked token read a ledger's history when its gateway's partition ended](revoked-token-reads-history.md)
