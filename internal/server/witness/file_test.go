@@ -13,6 +13,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -105,8 +106,8 @@ func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
 		}
 	}
 	reports := &reportCollector{}
-	reports.addReport(&pb.WitnessReport{Terms: file.listTerms(group)})
-	reports.addReport(&pb.WitnessReport{})
+	reports.addReport(config.NodeID{}, &pb.WitnessReport{Terms: file.listTerms(group)})
+	reports.addReport(config.NodeID{}, &pb.WitnessReport{})
 	if actual := (&pb.WitnessReport{Terms: reports.mergeReports().Terms}); !proto.Equal(actual, expected) {
 		t.Errorf("merged terms = %v, expected %v", actual, expected)
 	}

@@ -51,8 +51,10 @@ type reportCollector struct {
 	terms     []*pb.WitnessedTerm
 	// The offsets are the witnesses' clocks less the time since startTime.
 	nodeOffsets, groupOffsets []time.Duration
-	silent                    []replica.Witness
-	isArchiveSilent           bool
+	// groupNames has the witness's group for each of groupOffsets.
+	groupNames      []string
+	silent          []replica.Witness
+	isArchiveSilent bool
 }
 
 func (r *reportCollector) addSilentWitness(witness replica.Witness, isOwnArchive bool) {
@@ -61,7 +63,7 @@ func (r *reportCollector) addSilentWitness(witness replica.Witness, isOwnArchive
 	r.silent, r.isArchiveSilent = append(r.silent, witness), r.isArchiveSilent || isOwnArchive
 }
 
-func (r *reportCollector) addReport(report *pb.WitnessReport) {
+func (r *reportCollector) addReport(id config.NodeID, report *pb.WitnessReport) {
 	offset := time.Duration(report.SteadyTimeNs) - time.Since(r.startTime)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -70,7 +72,7 @@ func (r *reportCollector) addReport(report *pb.WitnessReport) {
 	r.terms = append(r.terms, report.Terms...)
 	r.nodeOffsets = append(r.nodeOffsets, offset)
 	if report.IsGroupTime {
-		r.groupOffsets = append(r.groupOffsets, offset)
+		r.groupOffsets, r.groupNames = append(r.groupOffsets, offset), append(r.groupNames, id.GetGroupName())
 	}
 }
 
@@ -83,10 +85,21 @@ func (r *reportCollector) mergeReports() *pb.WitnessReport {
 		offsets = r.nodeOffsets
 	}
 	if len(offsets) > 0 {
-		slices.Sort(offsets)
-		merged.SteadyTimeNs = int64(offsets[(len(offsets)-1)/2] + time.Since(r.startTime))
+		median := slices.Sorted(slices.Values(offsets))[(len(offsets)-1)/2]
+		merged.SteadyTimeNs, merged.IsGroupTime = int64(median+time.Since(r.startTime)), r.countGroupsAt(median) > 1
 	}
 	return merged
+}
+
+// countGroupsAt returns the number of running groups that have the clock of offset. One alone may have wrong clocks.
+func (r *reportCollector) countGroupsAt(offset time.Duration) int {
+	groups := map[string]bool{}
+	for index, groupOffset := range r.groupOffsets {
+		if (groupOffset - offset).Abs() <= callTimeout {
+			groups[r.groupNames[index]] = true
+		}
+	}
+	return len(groups)
 }
 
 // listWitnesses returns, by group, every node outside the group of own.
@@ -131,7 +144,7 @@ func (c *Client) queryWitnessGroup(ctx context.Context, ids []config.NodeID, rep
 				reports.addSilentWitness(c.newLateWitness(id), hasArchive && id == archiveID)
 				return
 			}
-			reports.addReport(report)
+			reports.addReport(id, report)
 			if c.isWatermarkHolder(id) && 2*int(reportCount.Add(1)) > len(ids) {
 				cancel()
 			}

@@ -65,7 +65,7 @@ func (c *Core) initializeClock() {
 }
 
 // chooseStartTime returns the earlier of the members' median and the witnesses' clock, unless the log shows that one
-// of them is wrong.
+// of them is wrong. A clock that several running groups share takes precedence, because cycles need all to agree.
 func (c *Core) chooseStartTime() time.Duration {
 	median, witnessed := c.getMedianWallTime(), c.now.Monotonic+c.loss.witnessClockOffset
 	if wallTimes := c.appendWallTimes(nil); len(wallTimes)%2 == 0 && c.isBehindLog(median) {
@@ -75,7 +75,7 @@ func (c *Core) chooseStartTime() time.Duration {
 	switch {
 	case c.loss.witnessClockOffset == 0 || c.isBehindLog(witnessed):
 		return median
-	case c.isBehindLog(median):
+	case c.isBehindLog(median) || c.loss.isWitnessClockShared:
 		return witnessed
 	default:
 		return min(median, witnessed)

@@ -298,3 +298,17 @@ func TestDelayedWitnessReportLeavesNoLag(t *testing.T) {
 	g.runFor(2 * time.Second)
 	g.expectTimeError(idleInterval + 10*testStep)
 }
+
+// The running groups still have a lead after a backward correction of every clock.
+func TestStartTakesTheLeadOnlyOfSeveralRunningGroups(t *testing.T) {
+	const lead = 10 * time.Minute
+	for _, isGroupTime := range []bool{false, true} {
+		g := startRecordingGroup(t)
+		g.config.HasWitnesses = true
+		g.rebootMembers(1, 2, 3)
+		g.answerWitnessQueries(&pb.WitnessReport{SteadyTimeNs: int64(testEpoch + g.now + lead), IsGroupTime: isGroupTime})
+		if err := g.checkTimeAfterStart(); (err != nil) != isGroupTime {
+			t.Errorf("is_group_time=%t: error=%v, expected a lead only with a group's time", isGroupTime, err)
+		}
+	}
+}

@@ -103,6 +103,8 @@ type lossEvidence struct {
 	isArchiveSilent bool
 	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
 	witnessClockOffset time.Duration
+	// isWitnessClockShared is true if several running groups have that clock.
+	isWitnessClockShared bool
 }
 
 // addCommitBound drops a time that an accepted loss has given up. A watermark keeps that time without a term, and the
@@ -186,7 +188,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())
 	c.addWitnessedTerms(report)
 	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {
-		c.loss.witnessClockOffset = steadyTime - now.Monotonic
+		c.loss.witnessClockOffset, c.loss.isWitnessClockShared = steadyTime-now.Monotonic, report.GetIsGroupTime()
 	}
 	c.evaluateSurvey()
 }
