@@ -34,6 +34,8 @@ type election struct {
 	leaseExpiresAt time.Duration
 	// backoffShift counts elections that began without producing a leader.
 	backoffShift int
+	// Until votesAwaitedUntil, a candidate repeats its requests instead of starting another term.
+	votesAwaitedUntil time.Duration
 	// hasExtendedTimeout is true if the present silence has been given more time after a stall of this member.
 	hasExtendedTimeout bool
 	// hasLongerLog is true if the member has refused a shorter log during the present silence.
@@ -101,7 +103,14 @@ func (c *Core) observeForElection(message *raftpb.Message) {
 			c.postponeElection()
 			c.distrustStalledLeader(message)
 		}
+	case raftpb.MsgVoteResp:
+		if message.GetReject() {
+			c.election.votesAwaitedUntil = 0
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if isRepetition := message.GetFrom() == c.hardState.GetVote() && message.GetTerm() == c.hardState.GetTerm(); !isRepetition {
+			c.election.votesAwaitedUntil = 0
+		}
 		if c.state.RaftState == raft.StateFollower && c.now.Monotonic >= c.election.leaseExpiresAt {
 			c.callRaft(func() { _ = c.raft.ForgetLeader() })
 			c.observeRivalLog(message)
@@ -115,6 +124,7 @@ func (c *Core) observeForElection(message *raftpb.Message) {
 func (c *Core) observeVote() {
 	interval := c.config.ElectionTimeout / 4 << c.election.backoffShift
 	c.election.campaignAt = c.now.Monotonic + interval + c.drawDuration(interval)
+	c.election.votesAwaitedUntil = c.now.Monotonic + c.config.ElectionTimeout/4<<maxCampaignBackoffShift
 	c.election.backoffShift = min(c.election.backoffShift+1, maxCampaignBackoffShift)
 }
 
@@ -134,12 +144,31 @@ func (c *Core) runElectionTimer() {
 		interval = fencedQuestionInterval
 	}
 	c.election.campaignAt = c.now.Monotonic + interval + c.drawDuration(interval)
-	if c.fenceAllowsCampaign() && !c.leadership.isResigning {
+	if c.fenceAllowsCampaign() && !c.leadership.isResigning && !c.continueElection() {
 		if c.state.RaftState != raft.StatePreCandidate {
 			c.election.preVoteStartedAt = c.now.Monotonic
 		}
 		c.callRaft(func() { _ = c.raft.Campaign() })
 	}
+}
+
+// continueElection reports whether the election in which the member has voted is merely slow: nobody has refused a vote
+// or campaigned since, and the member is the candidate or has yet to store its vote. A new term would discard the votes on their way.
+func (c *Core) continueElection() bool {
+	if c.IsFenced() || c.state.Lead != raft.None || c.now.Monotonic >= c.election.votesAwaitedUntil {
+		return false
+	}
+	// A request must also wait until its term is durable; see handleReady.
+	if isWriting := c.progress.pendingWriteCount > 0; isWriting || c.state.RaftState != raft.StateCandidate {
+		return isWriting && c.election.backoffShift > 0
+	}
+	for _, other := range c.peers {
+		c.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(c.config.MemberID), To: new(other.id), Term: new(c.hardState.GetTerm()),
+			LogTerm: new(c.last.term), Index: new(c.last.index),
+		})
+	}
+	return true
 }
 
 // extendTimeoutAfterStall reports whether the member waits longer because its timer has fired late. The leader's

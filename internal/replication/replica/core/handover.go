@@ -31,13 +31,18 @@ func (c *Core) handOverIfUnreachable() {
 		return
 	}
 	var successorID, successorMatch uint64
+	followerCount := 0
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.config.MemberID && progress.Match > 0 && !c.isAbsent(c.getPeer(id)) {
+			followerCount++
+		}
 		if id != c.config.MemberID && !c.IsBlocked(id) && progress.Match > 0 &&
 			(successorID == raft.None || cmp.Or(c.compareLag(id, successorID), cmp.Compare(successorMatch, progress.Match)) < 0) {
 			successorID, successorMatch = id, progress.Match
 		}
 	})
-	if successorID != raft.None {
+	// A lagging successor that needs this member for a quorum would only transfer the leadership back.
+	if successorID != raft.None && (2*followerCount > c.config.MemberCount || c.getPeer(successorID).lag <= maxPeerLag) {
 		c.sendTimeoutNow(successorID)
 	}
 }

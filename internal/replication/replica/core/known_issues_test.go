@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -50,30 +49,6 @@ func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {
 	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
 	g.offerLoad(leader, 12*time.Second)
 	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
-}
-
-func TestKnownIssueCandidateAwaitsTheVoteOfASlowFollower(t *testing.T) {
-	const writeDuration = 400 * time.Millisecond
-	g := startGroup(t, Config{})
-	leader, followers := g.getRoles()
-	oldTerm, _ := leader.core.GetLeadership()
-	slow := followers[0]
-	g.observe = func(message Message) bool {
-		return message.From != slow.getID() || message.Raft.GetType() != raftpb.MsgPreVote
-	}
-	g.crashMember(leader)
-	for range 20 {
-		slow.isDiskStalled = true
-		g.runFor(writeDuration - testStep)
-		slow.isDiskStalled = false
-		g.runFor(testStep)
-	}
-	successor, _ := g.getRoles()
-	var err error
-	if term, _ := successor.core.GetLeadership(); term != oldTerm+1 {
-		err = fmt.Errorf("the only candidate has needed term_count=%d, expected 1", term-oldTerm)
-	}
-	knownissue.ExpectFailure(t, "the only candidate has needed", err)
 }
 
 func TestKnownIssueLastingStepOfMostClocksLeavesNoLead(t *testing.T) {

@@ -70,3 +70,19 @@ func TestStoppingLeaderChoosesTheFollowerWithoutABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestStallOfTheOnlyFollowerLeavesTheLeadershipWithoutABacklog(t *testing.T) {
+	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
+	g.offerLoad(leader, 10*time.Second)
+	g.crashMember(leader)
+	g.runFor(1500 * time.Millisecond)
+	successor := followers[1]
+	term, _ := successor.core.GetLeadership()
+	g.observe = func(message Message) bool { return message.From != followers[0].getID() }
+	g.runFor(testElectionTimeout + 2*campaignStagger)
+	g.observe = func(Message) bool { return true }
+	g.runFor(testElectionTimeout)
+	if actual, isLeading := successor.core.GetLeadership(); actual != term || !isLeading {
+		t.Errorf("term=%d and is_leading=%t after the stall, expected the leadership of term=%d", actual, isLeading, term)
+	}
+}
