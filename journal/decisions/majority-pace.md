@@ -22,7 +22,7 @@ A slow follower still stores and acknowledges each entry, so it remains part of 
 | Raft's own snapshot | Raft ignores one whose entries the log has, and installing it would discard acknowledged entries |
 | A snapshot after a fixed lag | A snapshot holds the whole history, which can be a thousand times the backlog |
 | A snapshot that replaces only the state and the history, once it is smaller than the unapplied log | Built in 5deef03b, and removed: its installation [blocked votes and appends](../bugs/replication/backlog-skip-blocks-failover.md). It never applied to a ledger with a long history |
-| **None** | Chosen. The log grows until the follower catches up, as it did in 0.5.0 for a follower below half of the log's rate |
+| **None** | Chosen at first. [Refusals at half of the free disk](../bugs/replication/slow-follower.md#a-bound-on-its-log) came later |
 
 ## Who else follows a replica
 
@@ -56,6 +56,6 @@ The simulation has no slow follower. A patched one, with 1,834 skipped backlogs 
 
 - **Two slow followers.** The leader moves to the fastest machine, so its followers are the slower two. On 24 machines at 1.1 million postings/s both were 90-100% busy, and ledger 1 refused work in 10 of 64 seconds.
   In six of those, the faster one had under 40 entries queued, so its surcharge had probably made it ask. A request now needs a queue of over a second. That change was tested only in lockstep.
-- **A slow or hung follower's log has no bound**, and [it is not ready](../bugs/replication/slow-follower.md). A snapshot would have to be installed outside the log's write loop.
+- **A slow or hung follower stays behind**, and [is not ready](../bugs/replication/slow-follower.md). A snapshot would have to be installed outside the log's write loop.
   It also holds the whole history: sending only the part since the follower's position needs files that replicas share.
 - If the only follower that is up to date fails together with the leader, the group waits for the other's backlog.

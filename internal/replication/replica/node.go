@@ -401,6 +401,12 @@ func (n *Node) GetStateFileBytes() int64 {
 	return stateFileBytes
 }
 
+// GetBacklog returns the size of the stored entries after the last applied one, and its index.
+func (n *Node) GetBacklog() (backlogBytes int64, appliedIndex uint64) {
+	appliedIndex = n.appliedIndex.Load()
+	return n.store.Log.GetBytesAfter(appliedIndex), appliedIndex
+}
+
 // GetTimeMS estimates the group's clock now.
 func (n *Node) GetTimeMS() int64 {
 	n.coreMutex.Lock()

@@ -39,12 +39,16 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// monitorDisk reports a replica's shortage of disk space, and deletes its obsolete quarantines.
+// monitorDisk reports a replica's shortage of disk space or a backlog that would cause one, and deletes its obsolete quarantines.
 func (e *Environment) monitorDisk() {
 	var isShort atomic.Bool
 	e.Go("monitor the disk", func(ctx context.Context) error {
+		var limiter shortage.BacklogLimiter
 		for isRunning := true; isRunning; isRunning = wait.SleepUntilMultiple(ctx, diskSampleInterval) {
-			reason := shortage.ReadDiskSpace(e.file.DataDirectory).DescribeShortage(e.replica.GetStateFileBytes(), isShort.Load())
+			space := shortage.ReadDiskSpace(e.file.DataDirectory)
+			backlogBytes, appliedIndex := e.replica.GetBacklog()
+			e.shortages.Set(shortage.ResourceCPU, limiter.DescribeShortage(space, backlogBytes, appliedIndex))
+			reason := space.DescribeShortage(e.replica.GetStateFileBytes(), isShort.Load())
 			isShort.Store(reason != "")
 			e.shortages.Set(shortage.ResourceDisk, reason)
 		}

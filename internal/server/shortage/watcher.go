@@ -113,7 +113,7 @@ func (w *Watcher) storeReport(id config.NodeID, report *pb.ShortageReport) {
 func (w *Watcher) publishCauses() {
 	nodes := w.getCluster().Nodes
 	deferredBytes := w.sumDeferredBytes(nodes)
-	causes, counts := &causeTable{}, map[string]int{ResourceMemory: 0, ResourceDisk: 0}
+	causes, counts := &causeTable{}, map[string]int{ResourceMemory: 0, ResourceDisk: 0, ResourceCPU: 0}
 	for _, node := range nodes {
 		report, cause := w.reports[node.ID], ""
 		for _, resource := range report.GetResources() {

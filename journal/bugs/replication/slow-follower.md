@@ -1,14 +1,30 @@
 # A very slow follower stays behind
 
-**Found** in the project's own records. It is open: the follower no longer slows its group, but stays behind.
+**Found** in the project's own records. It is open: the follower stays behind, but its log is bounded.
 
 **Symptom.** A follower that applied entries at under half of the log's rate fell behind without a bound, and was not ready. One above half made its leader refuse work.
 
 **Cause.** A follower had to apply every entry, so it kept up only if the group refused the share of the work that it could not do.
 
-**Partial fix.** [A majority sets the pace](../../decisions/majority-pace.md). The follower counts for commits, but its lag and its log grow for as long as the load exceeds its speed.
+**Partial fix.** [A majority sets the pace](../../decisions/majority-pace.md). The follower counts for commits, but its lag grows for as long as the load exceeds its speed.
 
 **Failed attempts.** Skipping the backlog with a snapshot [stopped the group after a failover](backlog-skip-blocks-failover.md), and was removed.
 The throttle's limit was lowered from a half to a quarter. Followers at 40% and 50% then stayed ready, but one that fell to a fifth of the rate made its leader refuse work.
 
-**Tests.** `TestMajorityKeepsItsRateBesideASlowFollower`. `TestKnownIssueVerySlowFollowerKeepsUp` shows what remains.
+## A bound on its log
+
+A follower that counts for commits must store every entry. Its log is therefore bounded only if it skips entries, stops storing, or slows the group.
+
+| Option | Verdict |
+|---|---|
+| Skip the backlog with a snapshot | Removed, as above. A snapshot also holds the whole history |
+| Stop storing at a bound | The group then has no spare, and stops at the next failover until a snapshot has arrived |
+| Always slow the group at the bound | A follower at 1% would hold its ledger at 1% until an operator acts |
+| **Slow the group at the bound, unless that takes over 80% of the time** | Chosen |
+
+The bound is the disk's free space, and at least 128 MiB: a backlog may take half of what it found. Above it, the replica reports a [shortage](../../decisions/resource-shortage.md) of `cpu`, and the gateways refuse new debts with its name.
+It goes on storing and voting, so a failover is as before. A replica that is slower still, or hung, asks for nothing. It counts for commits until [its disk is full](full-disk.md), and a spare then replaces it.
+
+**Cost.** Beyond the bound, one slow follower sets the pace of new debts again. One that is too slow causes about 16 s of refusals first, by the constants.
+
+**Tests.** `TestBacklogOfASlowReplicaStaysWithinHalfOfItsDisk`. `TestMajorityKeepsItsRateBesideASlowFollower`. `TestKnownIssueVerySlowFollowerKeepsUp` shows what remains.
