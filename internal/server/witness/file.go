@@ -26,6 +26,8 @@ const (
 	saveInterval = time.Second
 	// maxWitnessedTermCount bounds the terms of one group, which asks a late witness each second.
 	maxWitnessedTermCount = 8
+	// maxStoredReplacedCount bounds the replaced commits of one group in the file, which is written at each change.
+	maxStoredReplacedCount = 4
 )
 
 var fileFormat = disk.Format{Name: "cervane-witness", Version: 1}
@@ -67,6 +69,9 @@ func loadCommitFile(dataDirectory, memoryPath, clusterID string, logger *slog.Lo
 	_, err := disk.Directory{FS: vfs.Default, Path: dataDirectory}.ReadMessage(FileName, fileFormat, onDisk)
 	f.mergeStored(onDisk, err)
 	f.mergeStored(inMemory, inMemory.UnmarshalVT(f.memory.ReadPayload()))
+	for _, replaced := range f.latest.ReplacedCommits {
+		f.addReplacedCommit(replaced.Group, replaced.Commit)
+	}
 	f.loaded, f.isDirty = maps.Clone(f.latest.Commits), inMemory.ClusterId == clusterID
 	if f.latest.RecordingSinceMs == 0 {
 		f.latest.RecordingSinceMs, f.isDirty = time.Now().UnixMilli(), true
@@ -109,15 +114,39 @@ func (f *commitFile) loadCommits(commits []*pb.GroupCommit) {
 	isChanged := false
 	for _, logged := range commits {
 		if known := f.latest.Commits[logged.Group]; core.SelectLaterCommit(known, logged.Commit) != known {
-			group, history := strings.Clone(logged.Group), f.replaced[logged.Group]
-			history.addTime(witnessedTime{timeMS: f.loaded[group].GetTimeMs(), commit: f.loaded[group]})
-			f.replaced[group] = history
+			group := strings.Clone(logged.Group)
+			replaced := f.loaded[group]
+			f.addReplacedCommit(group, replaced)
+			// A commit that does not continue the replaced one may follow its loss.
+			if replaced != nil && (replaced.Term != logged.Commit.Term || replaced.Index >= logged.Commit.Index) {
+				f.storeReplacedCommit(group, replaced)
+			}
 			f.latest.Commits[group], f.loaded[group], isChanged = logged.Commit, logged.Commit, true
 		}
 	}
 	if isChanged {
 		f.recordChange()
 	}
+}
+
+func (f *commitFile) addReplacedCommit(group string, commit *pb.SavedCommit) {
+	history := f.replaced[group]
+	history.addTime(witnessedTime{timeMS: commit.GetTimeMs(), commit: commit})
+	f.replaced[group] = history
+}
+
+// storeReplacedCommit keeps commit across restarts. The caller holds f.mutex.
+func (f *commitFile) storeReplacedCommit(group string, commit *pb.SavedCommit) {
+	stored := append(f.latest.ReplacedCommits, &pb.GroupCommit{Group: group, Commit: commit})
+	count := 0
+	for index, kept := range slices.Backward(stored) {
+		if kept.Group == group {
+			if count++; count > maxStoredReplacedCount {
+				stored = slices.Delete(stored, index, index+1)
+			}
+		}
+	}
+	f.latest.ReplacedCommits = stored
 }
 
 func (f *commitFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error) {
@@ -131,6 +160,9 @@ func (f *commitFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error)
 		f.latest.Commits[group] = core.SelectLaterCommit(f.latest.Commits[group], commit)
 	}
 	maps.Copy(f.latest.Terms, stored.Terms)
+	if len(stored.ReplacedCommits) > 0 {
+		f.latest.ReplacedCommits = stored.ReplacedCommits
+	}
 	f.latest.RecordingSinceMs = max(f.latest.RecordingSinceMs, stored.RecordingSinceMs)
 }
 

@@ -124,3 +124,30 @@ func TestLoggedCommitsHideNoEarlierOne(t *testing.T) {
 		t.Errorf("replaced_commit={%v}, expected {%v}", actual, lost)
 	}
 }
+
+func TestReplacedCommitOutlastsACrashAndAStop(t *testing.T) {
+	const group, restartTimeMS = "ledger-1", 100_000
+	lost := &pb.SavedCommit{Term: 50, TimeMs: 90_000, Index: 90}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// The group's next term is higher, or is used again.
+	for _, nextTerm := range []uint64{lost.Term + 1, lost.Term} {
+		directory, memoryPath, logger := t.TempDir(), filepath.Join(t.TempDir(), "memory"), slog.New(slog.DiscardHandler)
+		file := loadCommitFile(directory, memoryPath, "first", logger)
+		var commits []*pb.SavedCommit
+		for term := range lost.Term - 1 {
+			commits = append(commits, &pb.SavedCommit{Term: term + 1, TimeMs: int64(term+1) * 1000, Index: term + 1})
+		}
+		for _, commit := range append(commits, lost, &pb.SavedCommit{Term: nextTerm, TimeMs: restartTimeMS, Index: 60}) {
+			file.loadCommits([]*pb.GroupCommit{{Group: group, Commit: commit}})
+		}
+		for _, event := range []string{"crash", "stop"} {
+			file = loadCommitFile(directory, memoryPath, "first", logger)
+			actual, count := file.findReplacedCommit(group, restartTimeMS), len(file.latest.ReplacedCommits)
+			if !proto.Equal(actual, lost) || count != maxStoredReplacedCount {
+				t.Errorf("next_term=%d: replaced_commit={%v} of count=%d after a %s, expected {%v} of %d", nextTerm, actual, count, event, lost, maxStoredReplacedCount)
+			}
+			require.NoError(t, file.savePeriodically(ctx))
+		}
+	}
+}

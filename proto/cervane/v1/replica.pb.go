@@ -615,6 +615,8 @@ type StoredWitnessCommits struct {
 	RecordingSinceMs int64 `protobuf:"varint,10,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
 	// WitnessReport.in_memory_since_ms. It is ignored in the file on disk.
 	InMemorySinceMs int64 `protobuf:"varint,11,opt,name=in_memory_since_ms,json=inMemorySinceMs,proto3" json:"in_memory_since_ms,omitempty"`
+	// The last commits of each group that a logged one of another term, or of no higher index, has replaced. The oldest is first.
+	ReplacedCommits []*GroupCommit `protobuf:"bytes,12,rep,name=replaced_commits,json=replacedCommits,proto3" json:"replaced_commits,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -682,6 +684,13 @@ func (x *StoredWitnessCommits) GetInMemorySinceMs() int64 {
 		return x.InMemorySinceMs
 	}
 	return 0
+}
+
+func (x *StoredWitnessCommits) GetReplacedCommits() []*GroupCommit {
+	if x != nil {
+		return x.ReplacedCommits
+	}
+	return nil
 }
 
 // StoredPermit is the content of a replica's permit file.
@@ -3283,7 +3292,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\vSavedCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc7\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8b\x04\n" +
 	"\x14StoredWitnessCommits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
@@ -3291,7 +3300,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\v2+.cervane.v1.StoredWitnessCommits.TermsEntryR\x05terms\x12,\n" +
 	"\x12recording_since_ms\x18\n" +
 	" \x01(\x03R\x10recordingSinceMs\x12+\n" +
-	"\x12in_memory_since_ms\x18\v \x01(\x03R\x0finMemorySinceMs\x1aS\n" +
+	"\x12in_memory_since_ms\x18\v \x01(\x03R\x0finMemorySinceMs\x12B\n" +
+	"\x10replaced_commits\x18\f \x03(\v2\x17.cervane.v1.GroupCommitR\x0freplacedCommits\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\x1aT\n" +
@@ -3634,56 +3644,57 @@ var file_cervane_v1_replica_proto_depIdxs = []int32{
 	5,  // 4: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
 	37, // 5: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
 	38, // 6: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
-	13, // 7: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
-	0,  // 8: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	15, // 9: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	20, // 10: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
-	1,  // 11: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	36, // 12: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	25, // 13: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	39, // 14: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	24, // 15: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	36, // 16: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	7,  // 17: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	2,  // 18: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	28, // 19: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
-	27, // 20: cervane.v1.MemberReport.candidacy:type_name -> cervane.v1.Candidacy
-	26, // 21: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	29, // 22: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	31, // 23: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	33, // 24: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	36, // 25: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	35, // 26: cervane.v1.LogEntry.witnessed_commits:type_name -> cervane.v1.GroupCommit
-	7,  // 27: cervane.v1.GroupCommit.commit:type_name -> cervane.v1.SavedCommit
-	7,  // 28: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	6,  // 29: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	14, // 30: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	17, // 31: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	19, // 32: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	11, // 33: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	11, // 34: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	11, // 35: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	11, // 36: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	30, // 37: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	11, // 38: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
-	32, // 39: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 40: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	16, // 41: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	12, // 42: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	21, // 43: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	22, // 44: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	23, // 45: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	12, // 46: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	11, // 47: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	11, // 48: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	18, // 49: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
-	11, // 50: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 51: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	41, // [41:52] is the sub-list for method output_type
-	30, // [30:41] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	35, // 7: cervane.v1.StoredWitnessCommits.replaced_commits:type_name -> cervane.v1.GroupCommit
+	13, // 8: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	0,  // 9: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
+	15, // 10: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	20, // 11: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	1,  // 12: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
+	36, // 13: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	25, // 14: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
+	39, // 15: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	24, // 16: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	36, // 17: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	7,  // 18: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	2,  // 19: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
+	28, // 20: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	27, // 21: cervane.v1.MemberReport.candidacy:type_name -> cervane.v1.Candidacy
+	26, // 22: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	29, // 23: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	31, // 24: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	33, // 25: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	36, // 26: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	35, // 27: cervane.v1.LogEntry.witnessed_commits:type_name -> cervane.v1.GroupCommit
+	7,  // 28: cervane.v1.GroupCommit.commit:type_name -> cervane.v1.SavedCommit
+	7,  // 29: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 30: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	14, // 31: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	17, // 32: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	19, // 33: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	11, // 34: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	11, // 35: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	11, // 36: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	11, // 37: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	30, // 38: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	11, // 39: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
+	32, // 40: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 41: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	16, // 42: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 43: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	21, // 44: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	22, // 45: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	23, // 46: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 47: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 48: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 49: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	18, // 50: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
+	11, // 51: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 52: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	42, // [42:53] is the sub-list for method output_type
+	31, // [31:42] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }

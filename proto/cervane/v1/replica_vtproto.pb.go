@@ -409,6 +409,18 @@ func (m *StoredWitnessCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReplacedCommits) > 0 {
+		for iNdEx := len(m.ReplacedCommits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplacedCommits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.InMemorySinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InMemorySinceMs))
 		i--
@@ -2886,6 +2898,12 @@ func (m *StoredWitnessCommits) SizeVT() (n int) {
 	if m.InMemorySinceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InMemorySinceMs))
 	}
+	if len(m.ReplacedCommits) > 0 {
+		for _, e := range m.ReplacedCommits {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4949,6 +4967,40 @@ func (m *StoredWitnessCommits) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedCommits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedCommits = append(m.ReplacedCommits, &GroupCommit{})
+			if err := m.ReplacedCommits[len(m.ReplacedCommits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
