@@ -46,6 +46,9 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 	if err != nil {
 		return nil, err
 	}
+	if a.isAtPreviousVersion(ctx) {
+		ctx = replica.WithUnfinishedUpgrade(ctx)
+	}
 	decisions, groupErrors := make([]LossDecision, len(groups)), make([]error, len(groups))
 	var calls sync.WaitGroup
 	for index, group := range groups {
@@ -64,6 +67,15 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 	decisions = slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" })
 	// An earlier call may have been interrupted after its decision.
 	return decisions, errors.Join(append(groupErrors, a.restoreStoredSettings(ctx))...)
+}
+
+// isAtPreviousVersion reports whether the newest version that any running replica has applied is that of the previous release.
+func (a *Access) isAtPreviousVersion(ctx context.Context) bool {
+	var version uint32
+	for _, status := range a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs()) {
+		version = max(version, status.AppliedVersion)
+	}
+	return version == machine.PreviousVersion
 }
 
 // ListLossGroups returns the groups that AcceptLoss concerns with the same arguments.

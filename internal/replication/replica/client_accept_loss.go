@@ -47,6 +47,15 @@ func WithAcceptedTerm(ctx context.Context, term uint64) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, acceptedTermHeader, strconv.FormatUint(term, 10))
 }
 
+// unfinishedUpgradeHeader is present in an acceptance that follows WithUnfinishedUpgrade.
+const unfinishedUpgradeHeader = "cervane-unfinished-upgrade"
+
+// WithUnfinishedUpgrade returns a context for Client.AcceptDataLoss in which a group without any log starts at
+// machine.PreviousVersion.
+func WithUnfinishedUpgrade(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, unfinishedUpgradeHeader, "true")
+}
+
 // AcceptDataLoss lets a group that is fenced because it has lost data, or because it awaits one of absentIDs, continue
 // from the most complete log of the other replicas. It returns the evidence of the loss. It needs machine.RoleAdmin, and
 // an answer from every replica but those of absentIDs, which must be a silent minority.

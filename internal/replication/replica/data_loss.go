@@ -79,6 +79,7 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 				return
 			}
 			n.core.ObserveAcceptedTerm(acceptedTerm)
+			n.core.SetUnfinishedUpgrade(len(headers.Get(unfinishedUpgradeHeader)) > 0)
 			var isAccepted bool
 			if isAccepted, refusalErr = n.core.AcceptComparedLoss(now, incarnations); isAccepted {
 				marker = n.core.GetAcceptanceBound().BuildReport()

@@ -136,6 +136,9 @@ func (c *Core) AcceptDataLoss(now Instant, absentIDs ...uint64) bool {
 // ObserveAcceptedTerm takes a term of the operator's previous acceptance, which no replica or reachable witness may know.
 func (c *Core) ObserveAcceptedTerm(term uint64) { c.loss.acceptedTerm = term }
 
+// SetUnfinishedUpgrade precedes an acceptance. An empty group cannot know that the others are at machine.PreviousVersion.
+func (c *Core) SetUnfinishedUpgrade(isUnfinished bool) { c.loss.isUpgradeUnfinished = isUnfinished }
+
 func (c *Core) getHighestKnownTerm() uint64 {
 	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm(), c.loss.acceptedTerm)
 }

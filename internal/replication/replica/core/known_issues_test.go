@@ -86,21 +86,6 @@ func TestKnownIssueGuarantorRestartsDuringAnOrderlyReboot(t *testing.T) {
 	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
 }
 
-func TestKnownIssueGroupThatContinuesEmptyKeepsThePreviousVersion(t *testing.T) {
-	g := startGroup(t, Config{MaxVersion: machine.PreviousVersion})
-	g.commitCommand()
-	g.config.MaxVersion, g.allowsFailures = machine.NewestVersion, true
-	g.config.Committed = CommitBound{Term: g.members[0].core.applied.Term}
-	g.rebootOnDisks(createEmptyDisks())
-	g.acceptLossOn(g.members...)
-	g.commitCommand()
-	var err error
-	if version := g.members[0].applier.GetPosition().Version; version != machine.PreviousVersion {
-		err = fmt.Errorf("version=%d, expected the previous one", version)
-	}
-	knownissue.ExpectFailure(t, "expected the previous one", err)
-}
-
 func TestKnownIssueRebootedGroupResumesWithoutItsArchive(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.config.HasWitnesses = true

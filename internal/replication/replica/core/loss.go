@@ -95,6 +95,8 @@ type lossEvidence struct {
 	acceptedTimeMS, reportedTimeMS int64
 	// acceptedTerm is the argument of ObserveAcceptedTerm.
 	acceptedTerm uint64
+	// isUpgradeUnfinished is the argument of SetUnfinishedUpgrade.
+	isUpgradeUnfinished bool
 
 	isWitnessReportPending, hasWitnessReport bool
 	// isClockReportPending is true if the pending report was requested during delayForTimeSource.

@@ -18,7 +18,7 @@ func (c *Core) GetLoggedVersion() uint8 {
 	// A fresh group has applied only entries without a time.
 	isNewGroup := c.isCaughtUpLeader() && c.applied.TimeMS == 0
 	version := c.config.MaxVersion
-	if !isNewGroup {
+	if !isNewGroup || c.loss.isUpgradeUnfinished {
 		version = min(version, machine.PreviousVersion)
 	}
 	for _, other := range c.peers {

@@ -133,3 +133,21 @@ func TestPreviousVersionLastsUntilItIsRaised(t *testing.T) {
 	g.restartWithVersion(leader.core.config.MemberID, machine.NewestVersion)
 	g.requireVersion(machine.NewestVersion)
 }
+
+func TestGroupThatContinuesEmptyTakesTheVersionOfItsCluster(t *testing.T) {
+	for isUnfinished, expected := range map[bool]uint8{true: machine.PreviousVersion, false: machine.NewestVersion} {
+		g := startGroup(t, Config{MaxVersion: machine.PreviousVersion})
+		g.commitCommand()
+		g.config.MaxVersion, g.allowsFailures = machine.NewestVersion, true
+		g.config.Committed = CommitBound{Term: g.members[0].core.applied.Term}
+		g.rebootOnDisks(createEmptyDisks())
+		for _, m := range g.members {
+			m.core.SetUnfinishedUpgrade(isUnfinished)
+		}
+		g.acceptLossOn(g.members...)
+		g.commitCommand()
+		if version := g.members[0].applier.GetPosition().Version; version != expected {
+			t.Errorf("is_upgrade_unfinished=%t: version=%d, expected %d", isUnfinished, version, expected)
+		}
+	}
+}
