@@ -57,6 +57,7 @@ A second unit that stops only at a shutdown would avoid D-Bus, but existing mach
 
 - A crash or a power cut leaves no sealed record, and neither does a shutdown before the peer's failure. Two machines that are down together confirm nothing for each other.
 - The copy has no peers' IDs, so A cannot confirm a guarantor whose process restarts during the reboot. That group awaits C.
+  A copy with the guarantor's ID, which confirms only a record in memory, would end that. But one memory image of the guarantor and one rollback of A's disk would then lose commits, where two memory images are needed today. It was neither modelled nor built.
 - The same holds while a successor has yet to complete its survey. The replaced machine's return, or a decision, ends it.
 - `accept-loss --without` the guarantor lets A run unheard. If A's disk then returns to that shutdown, the guarantor returns with its memory, and C is silent, only the witnesses show the later commits. The model has no acceptance.
 

@@ -5,6 +5,7 @@
 - [An accepted loss discarded the most complete log](accepted-loss-elects-prefix.md)
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
+- [A ledger that was added during a correction of the clocks settled nothing](added-ledger-during-correction.md)
 - [A follower that skipped its backlog blocked a failover](backlog-skip-blocks-failover.md)
 - [A shard's leader stayed on a machine that was too slow for its driver](busy-driver.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)

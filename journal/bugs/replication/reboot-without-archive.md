@@ -19,3 +19,12 @@ Restarts of processes, the reboot of a minority, sealed records and a running gr
 ## Still open
 
 An archive that was detached, rolled back or replaced answers without the commit. Only the other witnesses then have it, and awaiting each of them would let any dead gateway stop every start.
+
+### Is there a safe way on without the archive?
+
+| Way | Verdict |
+|---|---|
+| A timeout, or a controller that replaces the archive | The old bug: an empty archive answers without the commit |
+| The gateways' files, after a power cut | Unsafe. A power cut beside a dead archive, and the return of every machine to an earlier disk beside a silent one, give the running nodes the same disks and messages |
+| Every other witness answers, and none has rebooted since the group's last entry | Safe, because a commit is recorded before a node acts on it. But the machines that have rebooted with the group also run other groups' replicas, and often a gateway, so it would hardly ever apply. Not built |
+| A second archive for the group | Raises the number of faults, and adds a copy to each commit. Not built |

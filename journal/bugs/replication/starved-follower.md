@@ -25,10 +25,18 @@ After 50 s of load, the outages with the fix were 0.40, 0.42, 0.48, 0.51 s. The 
 
 **Tests.** `TestThreadCountFollowsUsage` and `TestMemberWithASlowStateMachineReportsItsBacklog`. The virtual-time harness has no goroutines, so it cannot show the cause.
 
-## Still open
+## Slow votes and the way back
 
-Both rules are also in 0.5.0. No change to them was tried.
+Both rules were also in 0.5.0.
 
-- A candidate starts its next pre-vote after 150 to 300 ms, and then ignores a vote that arrives. The timeout doubles with each term. `TestKnownIssueCandidateAwaitsTheVoteOfASlowFollower` shows it.
-- A leader that hears no quorum for 500 ms tells a follower to campaign, even one with a backlog, which then transfers the leadership back. With the fix, that followed the failover within about 3 s in 4 of the 12 runs.
-  The healthy replica led again after 0.4 to 0.7 s. The table does not include that second outage.
+**A candidate started its next pre-vote after 150 to 300 ms,** and then ignored the vote that arrived. A voter whose write was slow did the same, and so deposed its candidate.
+A candidate now repeats its request instead, for up to 2.4 s, unless a vote is refused or another member campaigns. A voter waits for its own write. A split vote is therefore resolved as fast as before.
+The first version repeated the request before the candidate's term was durable, which the fence forbids; `TestCandidateRepeatsNoVoteRequestBeforeItsTermIsDurable` guards that.
+
+**A leader that heard no quorum for 500 ms told a follower to campaign,** even one with a backlog, which transferred the leadership back. That followed the failover in 4 of the 12 runs, for 0.4 to 0.7 s.
+It now tells a lagging follower only if the followers are a quorum without the leader.
+
+**Cost.** A candidate whose voter has moved to a higher term, and does not campaign, learns that up to 2.4 s later. A leader that hears nothing beside one lagging follower steps down after 1 to 2 s, where it handed over after 0.5 s; nothing can commit meanwhile.
+The outages above were not measured again.
+
+**Tests.** `TestCandidateAwaitsTheVoteOfASlowFollower`, in which the election needed two to four terms, and `TestStallOfTheOnlyFollowerLeavesTheLeadershipWithoutABacklog`.
