@@ -27,6 +27,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -103,6 +104,20 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	f.requireService("finished-")
 	f.requireEqualDigests(machine.NewestVersion)
 	f.requireCompleteHistory()
+}
+
+func TestKnownIssueGatewayOfThePreviousReleaseOrdersNoPayoutThatIsAlreadyPaid(t *testing.T) {
+	previousBinary := requireBinary(t, previousBinaryVariable)
+	t.Parallel()
+	longtest.AcquireClusterSlot(t)
+	f, member := startUpgradeFixture(t, previousBinary), formatLoadMember(0)
+	requireValue(f.operator.Deposit(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: member, Amount: 1, RequestId: "for-payout"}))(t)
+	request := &pb.WithdrawalRequest{Ledger: 1, Participant: member, Amount: 1, RequestId: "paid", Beneficiary: "iban", IsAlreadyPaid: true}
+	var err error
+	if withdrawal, _ := f.operator.RequestWithdrawal(t.Context(), request); withdrawal.GetWithdrawal().GetState() == pb.WithdrawalPending {
+		err = errors.New("the withdrawal is pending, expected a refusal")
+	}
+	knownissue.ExpectFailure(t, "is pending", err)
 }
 
 // requireCompleteHistory ends the load, repeats every script, and audits.

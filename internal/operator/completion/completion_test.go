@@ -478,3 +478,20 @@ func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, `undone_leg_count=2 and reference=""`, err)
 }
+
+func TestKnownIssueFundsOfALostWithdrawalAreNotSpentAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.depositFunds(1, "alice", amount)
+	withdrawFunds := func(id string) error {
+		_, err := f.api.Withdraw(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "alice", Amount: amount, RequestId: id})
+		return err
+	}
+	f.loseWrites([]string{"ledger-1"}, func() { require.NoError(t, withdrawFunds("lost")) })
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	require.NoError(t, err)
+	if withdrawFunds("second") == nil {
+		err = fmt.Errorf("amount=%d was withdrawn twice", amount)
+	}
+	knownissue.ExpectFailure(t, "withdrawn twice", err)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -328,6 +329,20 @@ func TestPostOfACancelledTradeIsRejectedAfterExpiry(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueTradeThatExpiredBeforeTheUpgradeRefusesTheOtherPartysPost(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixtureInVersion(t, machine.VersionTradePosters-1)
+	f.requireAccepted(buildTradePost("alice"))
+	f.requireAccepted(f.buildTradeCancellation("alice", "bob", false))
+	f.expireAllHistory()
+	f.version = machine.VersionTradePosters
+	var err error
+	if result := f.executeCommand(buildTradePost("bob")); result.Error == nil {
+		err = fmt.Errorf("duplicate=%t, expected OBLIGATION_CLOSED", result.Duplicate)
+	}
+	knownissue.ExpectFailure(t, "duplicate=true", err)
 }
 
 func TestHeldProviderIsLeftToItsMove(t *testing.T) {

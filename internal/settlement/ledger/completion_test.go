@@ -327,6 +327,18 @@ func TestRepeatedCancellationDoesNotOvertakeAWaitingPayment(t *testing.T) {
 	f.expectFunds("dave", 40, 0, 0)
 }
 
+func TestKnownIssueUnrelatedPaymentAppliesWhileALegWaits(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "carol", Payee: "bob", Cash: 160}))
+	var err error
+	if result := f.executeCommand(&pb.TransferCommand{RequestId: "unrelated", Payer: "alice", Payee: "dave", Amount: 1}); result.Error != nil {
+		err = result.Error
+	}
+	knownissue.ExpectFailure(t, "PAYMENTS_SUSPENDED", err)
+}
+
 func TestLostLegOfALaterDayIsCompletedWhileTheCopysCloseHasBegun(t *testing.T) {
 	t.Parallel()
 	f, reserve := newFundedFixture(t), buildLastLeg("s", "x", 30)
