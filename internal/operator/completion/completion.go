@@ -120,6 +120,9 @@ func AbandonLegs(ctx context.Context, access *cluster.Access, ledger uint32) err
 		return err
 	}
 	defer c.closeClients()
+	if err := c.repeatCutOffs(ctx, nil); err != nil {
+		return err
+	}
 	return c.finishCompletion(ctx)
 }
 
@@ -157,6 +160,9 @@ func (c *completer) listWaitingLegs(ctx context.Context, lost []*lostCycle) erro
 func (c *completer) completeLostCycles(ctx context.Context) (*Report, []*lostCycle, error) {
 	lost, err := c.findLostCycles(ctx)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.addLostDays(ctx); err != nil {
 		return nil, nil, err
 	}
 	restored, err := c.restoreDebts(ctx, lost)

@@ -8,24 +8,39 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// repeatCutOffs cuts off each day that precedes the business date of one of lost, unless a leg of that day waits. A
-// repeated transfer would otherwise fall into that day, and could spend the funds of a later leg.
+// addLostDays tells the ledger which days it has lost, so that it keeps the funds of later legs from their payments.
+func (c *completer) addLostDays(ctx context.Context) error {
+	if !c.awaitsCompletion || c.version < machine.VersionWaitingLegs {
+		return nil
+	}
+	days, err := c.listLostCutOffs(ctx)
+	if err != nil {
+		return err
+	}
+	var commands []*pb.CompletionCommand
+	for _, day := range days {
+		commands = append(commands, &pb.CompletionCommand{Kind: &pb.CompletionCommand_AddLostDay{AddLostDay: day}})
+	}
+	_, err = c.executeCommands(ctx, commands)
+	return err
+}
+
+// repeatCutOffs cuts off each lost day that precedes the business date of one of lost or of a completed leg, unless one
+// of lost waits in that day. The payments of the later days can then be repeated. It needs no other group.
 func (c *completer) repeatCutOffs(ctx context.Context, lost []*lostCycle) error {
-	latestDate, waitingDate := uint32(0), uint32(math.MaxUint32)
+	state, err := readDayState(ctx, c.target)
+	latestDate, waitingDate := state.GetCompletedBusinessDate(), uint32(math.MaxUint32)
 	for _, cycle := range lost {
 		date := cycle.claim.GetTerms().GetBusinessDate()
 		if latestDate = max(latestDate, date); cycle.isWaiting() {
 			waitingDate = min(waitingDate, date)
 		}
 	}
-	if !c.awaitsCompletion || c.version < machine.VersionWaitingLegs || latestDate == 0 {
-		return nil
-	}
-	days, err := c.listLostCutOffs(ctx)
-	for _, day := range days {
+	for _, day := range state.GetLostDays() {
 		// Each cut-off needs an entry of its own, whose cursor ends the day.
 		if err == nil && day.Date < min(latestDate, waitingDate) {
 			_, err = c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_CutOffDay{CutOffDay: day}}})
@@ -34,16 +49,21 @@ func (c *completer) repeatCutOffs(ctx context.Context, lost []*lostCycle) error 
 	return err
 }
 
+func readDayState(ctx context.Context, ledger *groupclient.Ledger) (*pb.DayState, error) {
+	result, err := queryLedger(ctx, ledger, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{}}}})
+	return result.GetDay().GetState(), err
+}
+
 // listLostCutOffs returns, in order, the parameters of each day of the other ledgers that follows the target's last cut-off.
 func (c *completer) listLostCutOffs(ctx context.Context) (days []*pb.LedgerDay, err error) {
 	var lastCutOffDate uint32
 	daysByDate := map[uint32]*pb.LedgerDay{}
 	for _, ledger := range c.ledgers {
-		result, err := queryLedger(ctx, ledger, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{}}}})
+		state, err := readDayState(ctx, ledger)
 		if err != nil {
 			return nil, err
 		}
-		for _, day := range result.Day.GetState().GetDays() {
+		for _, day := range state.GetDays() {
 			if ledger == c.target && day.Phase >= pb.DayCutOff {
 				lastCutOffDate = day.Date
 			}

@@ -1,15 +1,16 @@
 package completion_test
 
 import (
-	"fmt"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/completion"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // closeDay closes the date dayOffset days from today.
@@ -29,10 +30,6 @@ func getRepeatedClosingBalance(t *testing.T, hasEarlierLeg bool) int64 {
 		f.depositFunds(2, participant, amount)
 	}
 	f.closeDay(-4)
-	fundBob := func() {
-		_, err := f.api.Transfer(t.Context(), &pb.TransferRequest{Ledger: 1, Payer: "carol", Payee: "bob", Amount: amount, RequestId: "funding"})
-		require.NoError(t, err)
-	}
 	f.loseWrites([]string{"ledger-1"}, func() {
 		if hasEarlierLeg {
 			f.depositFunds(1, "erin", amount)
@@ -41,18 +38,39 @@ func getRepeatedClosingBalance(t *testing.T, hasEarlierLeg bool) int64 {
 		date = f.closeDay(-2)
 		f.settleCycle(f.postRing("first", both, "dave", "carol"))
 		second := f.postRing("second", both, "bob", "alice")
-		fundBob()
+		require.NoError(t, f.transferToBob())
 		f.settleCycle(second)
 	})
-	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1); report == nil || err == nil {
-		t.Fatalf("report=%+v and err=%v, expected a waiting leg", report, err)
-	}
-	if fundBob(); hasEarlierLeg {
+	f.requireWaitingLeg()
+	if hasEarlierLeg {
+		// The cut-off cannot precede the deposit that funds the earlier leg, so the transfer has to wait for both.
+		f.requireTransferAfterLostDay(date)
 		f.depositFunds(1, "erin", amount)
+		f.requireWaitingLeg()
 	}
+	require.NoError(t, f.transferToBob())
 	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
 	require.NoError(t, err)
 	return f.readClosingBalance("carol", date)
+}
+
+func (f *fixture) transferToBob() error {
+	_, err := f.api.Transfer(f.t.Context(), &pb.TransferRequest{Ledger: 1, Payer: "carol", Payee: "bob", Amount: amount, RequestId: "funding"})
+	return err
+}
+
+func (f *fixture) requireWaitingLeg() {
+	f.t.Helper()
+	if report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1); report == nil || err == nil {
+		f.t.Fatalf("report=%+v and err=%v, expected a waiting leg", report, err)
+	}
+}
+
+func (f *fixture) requireTransferAfterLostDay(date string) {
+	f.t.Helper()
+	if err := client.GetError(f.transferToBob()); err.GetCode() != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED || !strings.Contains(err.Message, date) {
+		f.t.Errorf("error=%v, expected PAYMENTS_SUSPENDED with date=%s", err, date)
+	}
 }
 
 func (f *fixture) readClosingBalance(participant, date string) (balance int64) {
@@ -75,12 +93,47 @@ func TestTransferThatALaterLegFundsFallsAfterTheRepeatedCutOff(t *testing.T) {
 	}
 }
 
-// The cut-off cannot precede the deposit that funds the earlier leg.
-func TestKnownIssueTransferThatOvertakesALostDaysFundingFallsAfterItsCutOff(t *testing.T) {
+func TestTransferThatOvertakesALostDaysFundingFallsAfterItsCutOff(t *testing.T) {
 	t.Parallel()
-	var err error
 	if balance := getRepeatedClosingBalance(t, true); balance != 0 {
-		err = fmt.Errorf("closing_balance=%d, expected 0", balance)
+		t.Errorf("closing_balance=%d, expected 0", balance)
 	}
-	knownissue.ExpectFailure(t, "closing_balance=-", err)
+}
+
+// loseDayWithUnfundedLeg loses carol's deposit, her leg, the close of date, and a later leg that pays her.
+func loseDayWithUnfundedLeg(t *testing.T) (f *fixture, date string) {
+	f, both := startFixture(t), []uint32{1, 2}
+	f.depositFunds(1, "dave", amount)
+	f.depositFunds(1, "bob", 1)
+	f.depositFunds(2, "carol", amount)
+	f.depositFunds(2, "frank", amount)
+	f.closeDay(-4)
+	f.loseWrites([]string{"ledger-1"}, func() {
+		f.depositFunds(1, "carol", amount)
+		f.settleCycle(f.postRing("earlier", both, "carol", "frank"))
+		date = f.closeDay(-2)
+		f.settleCycle(f.postRing("later", both, "dave", "carol"))
+	})
+	f.requireWaitingLeg()
+	return f, date
+}
+
+func TestLostLegSpendsNoFundsOfALaterDay(t *testing.T) {
+	t.Parallel()
+	f, date := loseDayWithUnfundedLeg(t)
+	f.depositFunds(1, "carol", amount)
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	require.NoError(t, errors.Join(err, f.transferToBob()))
+	if balance := f.readClosingBalance("carol", date); balance != 0 {
+		t.Errorf("closing_balance=%d, expected 0", balance)
+	}
+}
+
+func TestAbandonedCompletionCutsOffTheDaysBeforeItsLegs(t *testing.T) {
+	t.Parallel()
+	f, date := loseDayWithUnfundedLeg(t)
+	require.NoError(t, errors.Join(completion.AbandonLegs(t.Context(), f.Access, 1), f.transferToBob()))
+	if balance := f.readClosingBalance("carol", date); balance != 0 {
+		t.Errorf("closing_balance=%d, expected 0", balance)
+	}
 }

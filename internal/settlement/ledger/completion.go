@@ -51,6 +51,7 @@ func (l *Ledger) endCompletion() {
 		l.completionEndedAtMS = l.timeMS
 	}
 	l.awaitsCompletion, l.waitingLegs = false, waitingLegs{}
+	l.forgetLostDays()
 }
 
 // getReportedLossTimeMS returns pb.LedgerQueryResult.loss_accepted_before_ms. While a missing leg may
@@ -75,6 +76,10 @@ func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult
 		case *pb.CompletionCommand_CutOffDay:
 			if l.version >= machine.VersionWaitingLegs {
 				return l.repeatCutOff(kind.CutOffDay)
+			}
+		case *pb.CompletionCommand_AddLostDay:
+			if l.version >= machine.VersionWaitingLegs {
+				return l.addLostDay(kind.AddLostDay)
 			}
 		case *pb.CompletionCommand_ListWaitingLegs:
 			if l.version < machine.VersionWaitingLegs {
@@ -162,6 +167,7 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 		l.lockLeg(state, target, legTransition{cause: causeCompletion})
 	}
 	l.claimLegs(state, (*wire.Hash)(lost.Secret), state.FirstTimeoutMS-1, causeCompletion)
+	l.recordCompletedDate(state.BusinessDate)
 	// The record replaces any that history has, which the journal alone would not.
 	state.IsClaimedAtOnce = false
 	l.finishStep()
@@ -262,6 +268,10 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 			reason = l.checkTrustedLeg(state, added)
 		} else {
 			reason = l.checkCoverage(state, added, 0, 0, 0)
+		}
+		if reason == pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED && len(l.days.GetLostDays()) > 0 {
+			// The day is open, so a repeated write can still bring its own funds.
+			return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
 		}
 		if reason != noRefusal {
 			return reason

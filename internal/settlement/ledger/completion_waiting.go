@@ -75,7 +75,8 @@ func (l *Ledger) getFreeFundsByName(name string) int64 {
 
 // lacksAwaitedFunds reports whether participant cannot make its waiting legs and its waiting payment.
 func (l *Ledger) lacksAwaitedFunds(participant string) bool {
-	return l.getFreeFundsByName(participant) < l.waitingLegs.outgoing[participant]+l.waitingLegs.cash[waitingPair{payer: participant}]
+	freeFunds := l.getFreeFundsByName(participant) - l.getFundsAfterLostDays(participant)
+	return freeFunds < l.waitingLegs.outgoing[participant]+l.waitingLegs.cash[waitingPair{payer: participant}]
 }
 
 // admitFundingPayment returns nil unless admitsFundingPayments, or the payment funds a paid withdrawal of a restored ledger.
@@ -94,11 +95,15 @@ func (l *Ledger) admitFundingPayment(payer, payee string, amount int64) *pb.Ledg
 	if l.actor.IsOperator() {
 		keptFunds = 0
 	}
+	lackOfFunds := l.checkLostDayFunds(payer, amount)
 	if amount > freeFunds-keptFunds {
-		w.cash[waitingPair{payer: strings.Clone(payer)}] = max(amount, w.cash[waitingPair{payer: payer}])
-		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+		lackOfFunds = newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 			"amount=%d exceeds the free funds=%d of payer=%q on ledger=%d, less %d for its lost legs; first repeat the lost payments to it",
 			amount, freeFunds, payer, l.config.ID, keptFunds)
+	}
+	if lackOfFunds != nil {
+		w.cash[waitingPair{payer: strings.Clone(payer)}] = max(amount, w.cash[waitingPair{payer: payer}])
+		return lackOfFunds
 	}
 	delete(w.cash, waitingPair{payer: payer})
 	_, rejection := l.openAccount(payee)

@@ -83,7 +83,7 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		TimeZone: previous.GetTimeZone(), UnscheduledTimeZone: previous.GetUnscheduledTimeZone(),
 		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(), MovedArchiveCursor: previous.GetMovedArchiveCursor(),
 		CloseProposal: previous.GetCloseProposal(), CalendarCopy: previous.GetCalendarCopy(),
-		AwaitedClose: previous.GetAwaitedClose(),
+		AwaitedClose: previous.GetAwaitedClose(), LostDays: previous.GetLostDays(), CompletedBusinessDate: previous.GetCompletedBusinessDate(),
 	}
 	return l.days
 }
@@ -146,6 +146,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.GetLastSequence()
 		day.Drain = nil
+		l.removeLostDays(day.Date)
 		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= machine.VersionLaterLegRefusal
 		day.HasAbsentLedger = command.HasAbsentLedger && l.version >= machine.VersionLedgerBusinessDates
 		if l.version >= machine.VersionCutOffLedgerCount {

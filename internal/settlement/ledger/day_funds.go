@@ -31,6 +31,11 @@ func (l *Ledger) listUnfencedDays() []*pb.LedgerDay {
 	return days[start:]
 }
 
+// listDaysWithLaterFunds returns the days for which laterChanges follows the claims.
+func (l *Ledger) listDaysWithLaterFunds() []*pb.LedgerDay {
+	return append(slices.Clip(l.listUnfencedDays()), l.days.GetLostDays()...)
+}
+
 func (l *Ledger) recordLaterTransfer(source transfer) {
 	for _, day := range l.listUnfencedDays() {
 		if l.cursor > day.CutOffCursor {
@@ -41,7 +46,7 @@ func (l *Ledger) recordLaterTransfer(source transfer) {
 }
 
 func (l *Ledger) recordLaterClaim(state *swaps.Swap, claimed *swaps.Leg, credited int64) {
-	for _, day := range l.listUnfencedDays() {
+	for _, day := range l.listDaysWithLaterFunds() {
 		if state.BusinessDate > day.Date {
 			l.laterChanges[dayAccount{day.Date, claimed.Payer}] -= claimed.GetCash(state)
 			l.laterChanges[dayAccount{day.Date, claimed.Payee}] += credited
@@ -54,7 +59,7 @@ func (l *Ledger) getLaterFunds(number int32, businessDate uint32) (amount int64)
 	if len(l.laterChanges) == 0 {
 		return 0
 	}
-	for _, day := range l.listUnfencedDays() {
+	for _, day := range l.listDaysWithLaterFunds() {
 		if businessDate <= day.Date {
 			amount = max(amount, l.laterChanges[dayAccount{day.Date, number}])
 		}

@@ -37,7 +37,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
 		TimeZone: l.days.GetTimeZone(), UnscheduledTimeZone: l.days.GetUnscheduledTimeZone(),
 		UnconfirmedTimeGap: l.days.GetUnconfirmedTimeGap(), CloseProposal: l.days.GetCloseProposal(), CalendarCopy: l.days.GetCalendarCopy(),
-		AwaitedClose: l.days.GetAwaitedClose(),
+		AwaitedClose: l.days.GetAwaitedClose(), LostDays: l.days.GetLostDays(), CompletedBusinessDate: l.days.GetCompletedBusinessDate(),
 	}
 	if state, copied := result.Day.State, l.days.GetCalendarCopy(); copied != nil {
 		state.Schedule, state.ScheduleSetAtMs, state.UnscheduledTimeZone = copied.Schedule, copied.ScheduleSetAtMs, copied.UnscheduledTimeZone

@@ -27,6 +27,11 @@ func markRestoredDays(days *pb.DayState) {
 // checkTransferAllowed is checkPaymentsAllowed and checkCompleted, except for the transfers that repeat and fund lost payouts,
 // and for those on which admitFundingPayment decides.
 func (l *Ledger) checkTransferAllowed(command *pb.TransferCommand) *pb.LedgerResult {
+	if command.Payee == swap.Issuer || !l.admitsFundingPayments() {
+		if rejection := l.checkLostDayFunds(command.Payer, command.Amount); rejection != nil {
+			return rejection
+		}
+	}
 	isStatedAsPaid := l.isStatedAsPaid(command)
 	isRepeatedPayout := (l.paymentsSuspended || isStatedAsPaid) && l.isRepeatedPayout(command)
 	switch {
