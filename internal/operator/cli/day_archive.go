@@ -55,9 +55,13 @@ func (f *connectionFlags) loadSignatureVerifier() (*auth.SignatureVerifier, erro
 	return auth.LoadSignatureVerifier(caFile)
 }
 
+func newArchiveReader(s *session) archive.Reader {
+	return archive.Reader{Source: s.api.ReadArchive, ReadCount: archive.RemoteReadCount}
+}
+
 // withArchive turns run into a cobra RunE function. run gets the closed dates in order.
 func (f *archiveFlags) withArchive(
-	run func(arguments []string, source archive.Source, dates []string) error,
+	run func(arguments []string, reader archive.Reader, dates []string) error,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		if f.directory.Path == "" {
@@ -66,7 +70,7 @@ func (f *archiveFlags) withArchive(
 				if err != nil {
 					return err
 				}
-				return run(arguments, s.api.ReadArchive, dates)
+				return run(arguments, newArchiveReader(s), dates)
 			})(command, arguments)
 		}
 		dates, err := f.directory.ListDates()
@@ -80,7 +84,7 @@ func (f *archiveFlags) withArchive(
 		if err != nil {
 			return err
 		}
-		return run(arguments, f.directory.ReadContent, dates)
+		return run(arguments, archive.Reader{Source: f.directory.ReadContent, ReadCount: 1}, dates)
 	}
 }
 
@@ -150,8 +154,8 @@ func newDayStatementCommand() *cobra.Command {
 	readCluster := flags.connection.withSession(func(s *session) error {
 		return s.api.WriteDayStatement(s.ctx, request, command.OutOrStdout())
 	})
-	readExport := flags.withArchive(func(_ []string, source archive.Source, dates []string) error {
-		return writeExportedStatement(command, request, source, dates)
+	readExport := flags.withArchive(func(_ []string, reader archive.Reader, dates []string) error {
+		return writeExportedStatement(command, request, reader.Source, dates)
 	})
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		request.Format, request.Participant = statementFormats[formatName], cmp.Or(arguments...)
@@ -198,12 +202,12 @@ func newDayUnpaidCommand() *cobra.Command {
 	}
 	flags := addArchiveFlags(command)
 	readCluster := flags.connection.withSession(writeClusterUnpaid)
-	readExport := flags.withArchive(func(arguments []string, source archive.Source, dates []string) error {
-		dates, err := selectCompletePeriod(command.Context(), source, dates, cmp.Or(arguments...), "")
+	readExport := flags.withArchive(func(arguments []string, reader archive.Reader, dates []string) error {
+		dates, err := selectCompletePeriod(command.Context(), reader.Source, dates, cmp.Or(arguments...), "")
 		if err != nil {
 			return err
 		}
-		return writeUnpaid(command.OutOrStdout(), source.IterateStatements(command.Context(), dates, ""))
+		return writeUnpaid(command.OutOrStdout(), reader.IterateStatements(command.Context(), dates, ""))
 	})
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if flags.directory.Path == "" {
@@ -233,7 +237,7 @@ func writeClusterUnpaid(s *session) error {
 		return errors.Join(err, newPartialError(listed.UnreachableLedgers))
 	}
 	closed, unclosed := splitClosedLedgers(listed.Days[slices.Index(closedDates, dates[0])])
-	parts := archive.Source(s.api.ReadArchive).IterateLedgerStatements(s.ctx, dates[0], closed)
+	parts := newArchiveReader(s).IterateLedgerStatements(s.ctx, dates[0], closed)
 	return cmp.Or(writeUnpaid(s.command.OutOrStdout(), parts), newPartialError(unclosed))
 }
 
@@ -307,12 +311,12 @@ func newDayVerifyCommand() *cobra.Command {
 	}
 	var fromDate string
 	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
-	command.RunE = addArchiveFlags(command).withArchive(func(_ []string, source archive.Source, dates []string) error {
+	command.RunE = addArchiveFlags(command).withArchive(func(_ []string, reader archive.Reader, dates []string) error {
 		dates, err := selectDates(dates, cmp.Or(fromDate, cmp.Or(dates...)), slices.Max(append(dates, "")))
 		if err != nil {
 			return err
 		}
-		first, err := source.ReadIndex(command.Context(), dates[0], 1)
+		first, err := reader.Source.ReadIndex(command.Context(), dates[0], 1)
 		if err != nil {
 			return fmt.Errorf("date=%s: %w", dates[0], err)
 		}
@@ -320,7 +324,7 @@ func newDayVerifyCommand() *cobra.Command {
 			return fmt.Errorf("the archive lacks the closed day %s; pass --from %s to verify the later days",
 				first.PreviousDate, dates[0])
 		}
-		report, err := days.VerifyDays(command.Context(), source, dates)
+		report, err := days.ReadAndVerifyDays(command.Context(), reader, dates)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,6 @@ const (
 	digestFileName      = "SHA256SUMS"
 	signatureFileName   = digestFileName + ".sig"
 	certificateFileName = "signer.pem"
-	maxConcurrentReads  = 8
 )
 
 // Directory is the root of an export. It is not safe for concurrent use.
@@ -162,7 +161,7 @@ func copyDay(
 
 func copyLedger(ctx context.Context, source archive.Source, index *archive.Index, directory string) error {
 	blocks, group := make([][]byte, len(index.Blocks)), errgroup.Group{}
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(archive.RemoteReadCount)
 	for number := range blocks {
 		group.Go(func() (err error) {
 			blocks[number], err = source(ctx, index.Date, index.Ledger, number)

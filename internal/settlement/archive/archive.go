@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -149,60 +148,4 @@ func decodeBlock(content, expectedDigest []byte) ([]*pb.AccountStatement, error)
 	block := &pb.ArchiveBlock{}
 	err = block.UnmarshalVT(encoded)
 	return block.Accounts, err
-}
-
-// IterateStatements yields the parts of participant's statements on dates, or of all if that is empty.
-// An error is the last element.
-func (s Source) IterateStatements(
-	ctx context.Context, dates []string, participant string,
-) iter.Seq2[*pb.AccountStatement, error] {
-	return func(yield func(*pb.AccountStatement, error) bool) {
-		for _, date := range dates {
-			indexes, err := s.ReadIndexes(ctx, date)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, index := range indexes {
-				if !s.yieldStatements(ctx, index, participant, yield) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// IterateLedgerStatements is IterateStatements for every account of some ledgers on one date.
-func (s Source) IterateLedgerStatements(
-	ctx context.Context, date string, ledgers []uint32,
-) iter.Seq2[*pb.AccountStatement, error] {
-	return func(yield func(*pb.AccountStatement, error) bool) {
-		for _, ledger := range ledgers {
-			index, err := s.ReadIndex(ctx, date, ledger)
-			if err != nil {
-				yield(nil, err)
-			}
-			if err != nil || !s.yieldStatements(ctx, index, "", yield) {
-				return
-			}
-		}
-	}
-}
-
-func (s Source) yieldStatements(
-	ctx context.Context, index *Index, participant string, yield func(*pb.AccountStatement, error) bool,
-) bool {
-	for _, block := range index.FindBlocks(participant) {
-		accounts, err := s.ReadBlock(ctx, block, participant)
-		if err != nil {
-			yield(nil, err)
-			return false
-		}
-		for _, account := range accounts {
-			if !yield(account, nil) {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -27,18 +27,16 @@ type closedLedger struct {
 
 // dayVerifier checks consecutive days. Its sums are of seeded hashes times amounts, modulo 2^64.
 type dayVerifier struct {
-	source archive.Source
-	// readCount is that of visitBlocks.
-	readCount int
-	seed      maphash.Seed
-	previous  map[uint32]*closedLedger
+	reader   archive.Reader
+	seed     maphash.Seed
+	previous map[uint32]*closedLedger
 	// cycleSums is keyed by the hash of a cycle ID. A sum is 0 if each participant has received what it has paid.
 	cycleSums map[uint64]uint64
 	report    audit.DayReport
 }
 
-func newDayVerifier(source archive.Source, readCount int) *dayVerifier {
-	return &dayVerifier{source: source, readCount: readCount, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
+func newDayVerifier(reader archive.Reader) *dayVerifier {
+	return &dayVerifier{reader: reader, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
 }
 
 // ledgerDay accumulates one ledger's day.
@@ -70,7 +68,12 @@ type ledgerDay struct {
 //   - The index's totals are those of the entries and the unpaid debts.
 //   - After a paying close, no debtor has both a closing balance and an unpaid debt that the close could have paid.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
-	v := newDayVerifier(source, 1)
+	return ReadAndVerifyDays(ctx, archive.Reader{Source: source, ReadCount: 1}, dates)
+}
+
+// ReadAndVerifyDays is VerifyDays for a source that allows concurrent calls.
+func ReadAndVerifyDays(ctx context.Context, reader archive.Reader, dates []string) (audit.DayReport, error) {
+	v := newDayVerifier(reader)
 	for _, date := range dates {
 		if err := v.verifyDay(ctx, date); err != nil {
 			return v.report, fmt.Errorf("date=%s: %w", date, err)
@@ -80,7 +83,7 @@ func VerifyDays(ctx context.Context, source archive.Source, dates []string) (aud
 }
 
 func (v *dayVerifier) verifyDay(ctx context.Context, date string) error {
-	indexes, err := v.source.ReadIndexes(ctx, date)
+	indexes, err := v.reader.Source.ReadIndexes(ctx, date)
 	if err != nil {
 		return err
 	}
@@ -106,7 +109,7 @@ func (v *dayVerifier) verifyDay(ctx context.Context, date string) error {
 
 // findCycleID reads the day again, because a million IDs would fill the memory for nothing.
 func (v *dayVerifier) findCycleID(ctx context.Context, date string, key uint64) string {
-	for part, err := range v.source.IterateStatements(ctx, []string{date}, "") {
+	for part, err := range v.reader.IterateStatements(ctx, []string{date}, "") {
 		if err != nil {
 			break
 		}
@@ -126,7 +129,7 @@ func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) er
 		return fmt.Errorf("it follows date=%q with sha256=%x, expected date=%s with sha256=%x",
 			index.PreviousDate, index.PreviousSha256, previous.index.Date, previous.index.SHA256)
 	}
-	err := visitBlocks(ctx, v.source, index, v.readCount, func(block archive.Block, parts []*pb.AccountStatement) error {
+	err := v.reader.VisitBlocks(ctx, index, "", func(block archive.Block, parts []*pb.AccountStatement) error {
 		// A member's statement is found through these two names.
 		if entry := block.GetEntry(); len(parts) == 0 || parts[0].Participant != entry.FirstParticipant ||
 			parts[len(parts)-1].Participant != entry.LastParticipant {

@@ -42,7 +42,7 @@ func (s *paymentSum) addPayment(seed maphash.Seed, paid payment, amount int64) {
 func AuditDays(
 	ctx context.Context, source archive.Source, events EventSource, closedDays []*pb.BusinessDay, sinceMS int64,
 ) (audit.DayReport, error) {
-	v := newDayVerifier(source, verifyReadCount)
+	v := newDayVerifier(archive.Reader{Source: source, ReadCount: archive.RemoteReadCount})
 	var previous *pb.BusinessDay
 	for index, day := range closedDays {
 		if previous != nil && index == len(closedDays)-1 {
@@ -85,7 +85,7 @@ func (v *dayVerifier) compareDay(
 				return fmt.Errorf("ledger=%d: the statements' %d payments differ from the events' %d",
 					ledger.Ledger, archived.count, collector.payments.count)
 			case v.previous[ledger.Ledger].index.HasExactUnpaid:
-				return collector.unpaid.compareUnpaid(ctx, v.source, v.previous[ledger.Ledger].index)
+				return collector.unpaid.compareUnpaid(ctx, v.reader.Source, v.previous[ledger.Ledger].index)
 			}
 			return nil
 		})

@@ -78,7 +78,9 @@ func (t *unpaidTracker) compareUnpaid(ctx context.Context, source archive.Source
 		return fmt.Errorf("ledger=%d: a debt that was posted at cursor=%d has unpaid=%d in the statements, "+
 			"and %d by the events", index.Ledger, debt.postedCursor, listedAmount, expected)
 	}
-	err := visitBlocks(ctx, source, index, compareReadCount, func(_ archive.Block, parts []*pb.AccountStatement) error {
+	// All ledgers are compared at once.
+	reader := archive.Reader{Source: source, ReadCount: archive.RemoteReadCount / 4}
+	err := reader.VisitBlocks(ctx, index, "", func(_ archive.Block, parts []*pb.AccountStatement) error {
 		for _, part := range parts {
 			for _, listed := range part.Unpaid {
 				key := t.hashDebt(listed.Debtor, listed.ObligationId)

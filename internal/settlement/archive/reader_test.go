@@ -1,4 +1,4 @@
-package days
+package archive_test
 
 import (
 	"context"
@@ -34,7 +34,8 @@ func TestBlocksAreReadConcurrentlyAndVisitedInOrder(t *testing.T) {
 		return records[location.Cursor-1][location.Offset:][:location.Size], nil
 	}
 	// This also creates the shared decompressor, whose channel must not belong to the bubble.
-	require.NoError(t, visitBlocks(t.Context(), readContent, index, 1, func(archive.Block, []*pb.AccountStatement) error { return nil }))
+	sequential := archive.Reader{Source: readContent, ReadCount: 1}
+	require.NoError(t, sequential.VisitBlocks(t.Context(), index, "", func(archive.Block, []*pb.AccountStatement) error { return nil }))
 	synctest.Test(t, func(t *testing.T) {
 		var activeCount atomic.Int32
 		source := func(ctx context.Context, date string, ledger uint32, number int) ([]byte, error) {
@@ -48,7 +49,8 @@ func TestBlocksAreReadConcurrentlyAndVisitedInOrder(t *testing.T) {
 			return readContent(ctx, date, ledger, number)
 		}
 		visitedCount, start := 0, time.Now()
-		err := visitBlocks(t.Context(), source, index, readCount, func(block archive.Block, parts []*pb.AccountStatement) error {
+		reader := archive.Reader{Source: source, ReadCount: readCount}
+		err := reader.VisitBlocks(t.Context(), index, "", func(block archive.Block, parts []*pb.AccountStatement) error {
 			if block.Number != visitedCount || parts[0].Participant != block.GetEntry().FirstParticipant {
 				t.Errorf("visit_index=%d has block=%d from participant=%s", visitedCount, block.Number, parts[0].Participant)
 			}
