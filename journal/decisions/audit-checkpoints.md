@@ -37,7 +37,7 @@ debts is compared with the ledger's.
   The reports must be equal.
 
 An audit that does not read old events cannot see that they have changed on disk since. `--reread` compares them with the stored digests, and verifies the
-retained days again. The statements of the last verified day, whose digests cover all earlier ones, are compared in every run.
+retained days again. It has since [become the default](../bugs/audit/audit-passes-unverified.md); the numbers below are without it. The statements of the last verified day, whose digests cover all earlier ones, are compared in every run.
 
 ## Numbers
 

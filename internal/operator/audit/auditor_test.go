@@ -303,7 +303,7 @@ func TestAuditListsADerivedOutcomeWithoutTheTimeOfAnAnswer(t *testing.T) {
 	}{
 		"logged":         {},
 		"answered":       {isDerived: true, hasReceiptTime: true},
-		"derived":        {isDerived: true, expectedCount: 1},
+		"derived":        {isDerived: true, expectedCheck: "outcome_bound", expectedCount: 1},
 		"derivable late": {isDerived: true, releaseDelayMS: 500_000, expectedCheck: "outcome_bound"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -325,4 +325,26 @@ func TestAuditListsADerivedOutcomeWithoutTheTimeOfAnAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Both histories have the same late outcome, but only a client knows when it arrived.
+func TestAuditFailsALateOutcomeWithoutARecordedTime(t *testing.T) {
+	t.Parallel()
+	createHistory := func(hasReceiptTime bool) *testHistory {
+		history := newTestHistory()
+		cycle := history.prepareCycle("c", 1, 2)
+		history.moveAllLegs(cycle, reserved, locked, claimed)
+		outcome := &pb.Cycle{
+			SubmissionId: "c", CycleId: hex.EncodeToString(cycle.terms.Hashlock), Status: statusSettled, Amount: testAmount, Legs: cycle.legs,
+			FirstTimeoutMs: cycle.terms.FirstTimeoutMs, StaggerMs: cycle.terms.StaggerMs, FinishedAtMs: history.nowMS, IsDerived: true,
+		}
+		var receivedAtMS int64
+		if hasReceiptTime {
+			receivedAtMS = history.nowMS + 500_000
+		}
+		history.addRecord(func(a *Auditor) { a.ObserveOutcome(outcome, receivedAtMS) })
+		return history
+	}
+	createHistory(true).assertVerdict(t, "outcome_bound")
+	createHistory(false).assertVerdict(t, "outcome_bound")
 }

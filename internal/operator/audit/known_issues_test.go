@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"encoding/hex"
 	"errors"
 	"testing"
 
@@ -9,28 +8,17 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// Both histories have the same late outcome, but only a client knows when it arrived.
-func TestKnownIssueAuditFailsALateOutcomeWithoutARecordedTime(t *testing.T) {
+// The same history results if the lost interval had a deposit. See journal/bugs/audit/audit-passes-unverified.md.
+func TestKnownIssueAuditPassesAnAcceptedLossOfNoWrite(t *testing.T) {
 	t.Parallel()
-	createHistory := func(hasReceiptTime bool) *testHistory {
-		history := newTestHistory()
-		cycle := history.prepareCycle("c", 1, 2)
-		history.moveAllLegs(cycle, reserved, locked, claimed)
-		outcome := &pb.Cycle{
-			SubmissionId: "c", CycleId: hex.EncodeToString(cycle.terms.Hashlock), Status: statusSettled, Amount: testAmount, Legs: cycle.legs,
-			FirstTimeoutMs: cycle.terms.FirstTimeoutMs, StaggerMs: cycle.terms.StaggerMs, FinishedAtMs: history.nowMS, IsDerived: true,
-		}
-		var receivedAtMS int64
-		if hasReceiptTime {
-			receivedAtMS = history.nowMS + 500_000
-		}
-		history.addRecord(func(a *Auditor) { a.ObserveOutcome(outcome, receivedAtMS) })
-		return history
-	}
-	createHistory(true).assertVerdict(t, "outcome_bound")
+	history := newTestHistory()
+	replicas := []*pb.ReplicaInfo{{AcceptedLosses: []*pb.AcceptedLoss{{StartMs: history.nowMS, EndMs: history.nowMS + 1}}}}
+	history.addRecord(func(a *Auditor) { a.ObserveAcceptedLosses("ledger-1", replicas) })
 	var err error
-	if createHistory(false).runAudit(false).Passed {
-		err = errors.New("the audit has passed a late outcome")
+	for _, verdict := range history.runAudit(false).Promises {
+		for _, violation := range verdict.Violations {
+			err = errors.Join(err, errors.New(violation.Check))
+		}
 	}
-	knownissue.ExpectFailure(t, "has passed", err)
+	knownissue.ExpectFailure(t, "accepted_loss", err)
 }

@@ -50,6 +50,8 @@ func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64, isReply
 		// The time of a derived outcome is that of its last release, before which nobody can have had it.
 		if record.firstTimeoutMS != 0 && c.checkOutcomeBound(record, observedAtMS, true) && cycle.IsDerived && receivedAtMS == 0 {
 			c.findings.addUntimedOutcome(record.id)
+			c.findings.addFinding(checkOutcomeBound, "submission_id=%q is %s, but no shard or ledger has recorded that outcome by bound_ms=%d",
+				record.id, cycle.Status, record.finalTimeoutMS+releaseBoundMS)
 		}
 	})
 	if isFirst && c.config.OnOutcome != nil {

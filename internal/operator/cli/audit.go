@@ -30,11 +30,11 @@ The exit status is 0 only if every promise holds.`,
 	var outageTexts []string
 	var sinceText, checkpointPath string
 	command.Flags().StringVar(&checkpointPath, "checkpoint", "",
-		"continue from the last audit that passed with this `directory`, and read only what has happened since")
+		"continue from the last audit that passed with this `directory`, and compare the older history with its digests")
 	command.Flags().StringVar(&sinceText, "since", "",
 		"audit from this `date` or RFC 3339 time (default: all retained history)")
 	command.Flags().BoolVar(&options.Reread, "reread", false,
-		"read the ledgers' histories twice and compare the readings")
+		"read the ledgers' histories twice and compare the readings (default: true when a --checkpoint is continued)")
 	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout,
 		"how long to wait for a ledger or shard that does not answer")
 	command.Flags().StringArrayVar(&outageTexts, "outage", nil,
@@ -60,6 +60,10 @@ The exit status is 0 only if every promise holds.`,
 		if err != nil {
 			return err
 		}
+		// With isFallback, the start of the retained history is unknown.
+		if !command.Flags().Changed("reread") {
+			options.Reread = continued.isResumed() && !isFallback
+		}
 		options.Cursors, isFallback = continued.position.Cursors, isFallback && !continued.isResumed()
 		for _, text := range outageTexts {
 			outage, err := parseOutage(s, text)
@@ -74,7 +78,7 @@ The exit status is 0 only if every promise holds.`,
 		}
 		report := result.Report
 		report.CheckpointMS = continued.position.TimeMS
-		dayReport, dayError := verifyRecentDays(s, report, &continued.position, options.Reread)
+		dayReport, dayError := verifyRecentDays(s, report, &continued.position, options.Reread, sinceMS)
 		report.ClosedDays, report.Passed = dayReport, report.Passed && dayError == nil
 		var omissionError error
 		if isFallback && report.Passed {

@@ -96,10 +96,12 @@ func (c *auditCheckpoint) saveAudit(s *session, auditor *audit.Auditor, result *
 	return nil
 }
 
-// verifyRecentDays checks the days that were closed during the period of report, and the day that they continue. Unless
-// isReread, it starts at the last day of position, which it advances. It returns nil if there is no such day, or if the
-// report lacks a ledger, which the archive needs too.
-func verifyRecentDays(s *session, report *audit.Report, position *checkpoint.Position, isReread bool) (*audit.DayReport, error) {
+// verifyRecentDays checks the days that were closed during the period of report, and the day that they continue. It starts
+// at the last day of position, which it advances, or with isReread at rereadSinceMS if that is earlier. It returns nil if
+// there is no such day, or if the report lacks a ledger, which the archive needs too.
+func verifyRecentDays(
+	s *session, report *audit.Report, position *checkpoint.Position, isReread bool, rereadSinceMS int64,
+) (*audit.DayReport, error) {
 	if len(report.UnreadLedgers) > 0 {
 		return nil, nil
 	}
@@ -114,7 +116,8 @@ func verifyRecentDays(s *session, report *audit.Report, position *checkpoint.Pos
 		}
 		// A ledger's digest covers its earlier days.
 		hasVerifiedDay = hasVerifiedDay || slices.Equal(listDayDigests(day), position.DayDigests)
-		if day.Ledgers[0].CutOffAtMs < report.SinceMS || day.Date == position.LastDate && !isReread {
+		cutOffAtMS := day.Ledgers[0].CutOffAtMs
+		if cutOffAtMS < report.SinceMS || day.Date <= position.LastDate && (!isReread || cutOffAtMS < rereadSinceMS) {
 			closedDays = closedDays[:0]
 		}
 		closedDays = append(closedDays, day)

@@ -44,11 +44,13 @@ func TestAuditContinuesFromItsCheckpoint(t *testing.T) {
 	if report := runAudit(); report.Counts.PostedObligations != 1 || report.CheckpointMS == 0 || report.ClosedDays == nil {
 		t.Errorf("the second report is %+v, expected one post after a checkpoint, and the new day", report)
 	}
-	if report := runAudit(); report.Counts.Events != 0 || report.ClosedDays != nil {
+	if report := runAudit("--reread=false"); report.Counts.Events != 0 || report.ClosedDays != nil {
 		t.Errorf("the third report is %+v, expected no event and no day", report)
 	}
-	if report := runAudit("--reread"); report.ClosedDays == nil || report.ClosedDays.DayCount != 2 {
-		t.Errorf("the report with --reread is %+v, expected both days", report)
+	for _, flags := range [][]string{{"--reread"}, nil} {
+		if report := runAudit(flags...); report.Counts.Events != 0 || report.ClosedDays == nil || report.ClosedDays.DayCount != 2 {
+			t.Errorf("the report with flags=%q is %+v, expected no new event and both days", flags, report)
+		}
 	}
 
 	requireRefusal := func(user *remoteUser, expected string) {

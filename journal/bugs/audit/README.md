@@ -10,6 +10,7 @@
 - [The audit missed a half-paid trade without an event in its period](audit-misses-half-paid-trade.md)
 - [The audit missed an excess over a provider's limit](audit-misses-provider-excess.md)
 - [While a ledger was down, the audit passed without an open day's older history](audit-omits-open-day.md)
+- [The audit passed what it had not verified](audit-passes-unverified.md) (known issue)
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)
 - [The audit missed late duplicates, and the digests omitted members and revocations](audit-windows.md)
