@@ -28,7 +28,7 @@ missing disk. So a day moves only while the location has the ledger's first and 
 
 ## Why it is off by default
 
-A moved day has one copy, on storage of which the cluster knows nothing, where it had three replicas, a log archive and a backup. A directory on the archive's
+A moved day has one copy on storage of which the cluster knows nothing, and [one on the log archive's disk](../bugs/backup/moved-days.md#the-second-copy), where it had three replicas, a log archive and a backup. A directory on the archive's
 own disk is a valid location for a backup. Only the operator can say that it is good enough for statements.
 
 Each cluster needs its own location, so a restored one would lose sight of its moved days. Recording a location and a key for each day would keep old secrets in

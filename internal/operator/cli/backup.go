@@ -118,7 +118,7 @@ Repeat the command to change something. An omitted option then keeps its value, 
 	command.Flags().DurationVar(&settings.Interval, "interval", 10*time.Second, "`duration` between two copies")
 	command.Flags().DurationVar(&settings.Retention, "retention", 7*24*time.Hour, "keep every state of this `duration`")
 	command.Flags().DurationVar(&settings.MoveDaysAfter, "move-days-after", 0,
-		"this `duration` after its cut-off, move a closed day to LOCATION, which then has its only copy (default: never)")
+		"this `duration` after its cut-off, move a closed day to LOCATION, and keep one copy on the log archive's disk (default: never)")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
 		settings.Location = buildLocation(arguments[0])
 		isGiven := command.Flags().Changed

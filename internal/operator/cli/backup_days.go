@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -18,26 +19,23 @@ func warnOfMovedDays(command *cobra.Command, access *cluster.Access) {
 		lastDate = max(lastDate, day.Seal.Date)
 	}
 	if lastDate != 0 {
-		command.PrintErrf("The statements up to %s exist only in the location to which they have moved, so keep it and its key. "+
-			"They are readable while it is the continuous backup's, or after \"cervane backup copy-days\".\n", swap.FormatDate(lastDate))
+		command.PrintErrf("The statements up to %s have moved. Keep their location and its key until \"cervane backup copy-days\" "+
+			"has copied them to another, because the log archive's disk has at most one further copy.\n", swap.FormatDate(lastDate))
 	}
 }
 
 func newBackupCopyDaysCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "copy-days BACKUP",
-		Short: "Copy the closed days that have moved to an earlier location into that of the continuous backup",
-		Long:  `Run it after a restore, or after "backup enable" with a new location. BACKUP is not changed.`,
-		Args:  cobra.ExactArgs(1),
+		Use:   "copy-days [BACKUP]",
+		Short: "Copy the closed days that have moved into the location of the continuous backup",
+		Long: `Without BACKUP, it stores the log archive's copy of each record that the location lacks or has damaged.
+After a restore, pass the earlier location as BACKUP, which is not changed.`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	flags := &backupFlags{cluster: addClusterFlag(command)}
 	command.Flags().StringVar(&flags.keyFile, "key", "", "the key `file` of BACKUP (default: the cluster's)")
 	command.RunE = flags.cluster.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
-		source, err := flags.findSource(arguments[0])
-		if err != nil {
-			return err
-		}
-		recordCount, err := recovery.CopyMovedDays(command.Context(), access, source)
+		recordCount, err := copyMovedDays(command.Context(), access, flags, arguments)
 		if err == nil {
 			err = recovery.CheckMovedDays(command.Context(), access)
 		}
@@ -45,8 +43,19 @@ func newBackupCopyDaysCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, map[string]int{"record_count": recordCount}, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Copied %d records. Run \"cervane day verify\" before you delete %s.\n", recordCount, arguments[0])
+			fmt.Fprintf(writer, "Copied %d records. Run \"cervane day verify\" before you delete an earlier location.\n", recordCount)
 		})
 	})
 	return command
+}
+
+func copyMovedDays(ctx context.Context, access *cluster.Access, flags *backupFlags, arguments []string) (recordCount int, err error) {
+	if len(arguments) == 0 {
+		return recovery.RepairMovedDays(ctx, access)
+	}
+	source, err := flags.findSource(arguments[0])
+	if err != nil {
+		return 0, err
+	}
+	return recovery.CopyMovedDays(ctx, access, source)
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 var movedDates = []string{"2026-03-02", "2026-03-03"}
@@ -45,14 +44,19 @@ func TestMovedDaysInABucketStayReadableAlsoAfterARestore(t *testing.T) {
 	checkMovedDays(t, location, newLocation)
 }
 
-func TestKnownIssueMovedDaySurvivesTheLossOfItsLocation(t *testing.T) {
+func TestMovedDaySurvivesTheLossOfItsLocation(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "replica_count=1")
 	api, location := started.NewOperatorClient(), objectstore.Location{Address: t.TempDir()}
 	closeMovedDates(t, api)
 	moveDays(t, started, location)
 	requireNoError(t, os.RemoveAll(filepath.Join(location.Address, "days")))
-	knownissue.ExpectFailure(t, "has moved to the backup, and cannot be read", dropResult(readMovedStatement(t, api)))
+	requireNoError(t, dropResult(readMovedStatement(t, api)))
+	requireErrorContaining(t, recovery.CheckMovedDays(t.Context(), started.Access), "copy-days")
+	if recordCount, err := recovery.RepairMovedDays(t.Context(), started.Access); recordCount != 8 || err != nil {
+		t.Errorf("RepairMovedDays returned record_count=%d and error=%v, expected 8", recordCount, err)
+	}
+	requireNoError(t, recovery.CheckMovedDays(t.Context(), started.Access))
 }
 
 func TestCheckOfMovedDaysReadsEachRecord(t *testing.T) {

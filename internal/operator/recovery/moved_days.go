@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,7 @@ const (
 	recordTimeout        = time.Minute
 )
 
-// MovedDay is one ledger's day whose statements are only in a backup's location.
+// MovedDay is one ledger's day whose statements have moved to a backup's location.
 type MovedDay struct {
 	Ledger uint32
 	Seal   *pb.DaySeal
@@ -110,7 +111,7 @@ func AddMovedDays(ctx context.Context, access *cluster.Access, directory string)
 		return err
 	}
 	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
-		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
+		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name, AllowsLocalCopy: true})
 		if err != nil {
 			return nil, err
 		}
@@ -171,14 +172,39 @@ func connectToDayStore(access *cluster.Access) pb.DayStoreServiceClient {
 	return pb.NewDayStoreServiceClient(access.GetConnection(config.BackupArchiveID))
 }
 
-// CheckMovedDays fails unless the location of the continuous backup has each record of each moved day intact. It omits
-// a ledger that does not answer.
+// CheckMovedDays fails unless the location of the continuous backup has each record of each moved day intact. The log
+// archive then has its copy too. It omits a ledger that does not answer.
 func CheckMovedDays(ctx context.Context, access *cluster.Access) error {
 	daysByLedger, _ := fetchMovedDays(ctx, access, statusTimeout)
 	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
 		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
 		return record.GetContent(), err
 	})
+}
+
+// RepairMovedDays stores the log archive's copy of each record that the location of the continuous backup cannot return.
+func RepairMovedDays(ctx context.Context, access *cluster.Access) (recordCount int, err error) {
+	if access.Config.Settings.ArchiveCount == 0 {
+		return 0, errNoArchive
+	}
+	daysByLedger, err := fetchMovedDays(ctx, access, recordTimeout)
+	if err != nil {
+		return 0, err
+	}
+	var storedCount atomic.Int64
+	store := connectToDayStore(access)
+	err = checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+		record, err := store.GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
+		if err == nil {
+			return record.Content, nil
+		}
+		if record, err = store.GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name, AllowsLocalCopy: true}); err != nil {
+			return nil, err
+		}
+		storedCount.Add(1)
+		return record.Content, backup.StoreDayRecord(ctx, store, record)
+	})
+	return int(storedCount.Load()), err
 }
 
 // CopyMovedDays copies every moved day in source, which may be another cluster's, to the location of the continuous backup.

@@ -43,6 +43,7 @@ func (r *Repository) PutDayRecord(ctx context.Context, name string, content []by
 type DayService struct {
 	pb.UnimplementedDayStoreServiceServer
 	Runner *Runner
+	Copies DayCopies
 	// Authorize returns a gRPC status unless the caller may read and write every statement.
 	Authorize func(ctx context.Context) error
 }
@@ -60,16 +61,21 @@ func (s *DayService) GetDayStorePolicy(ctx context.Context, _ *pb.GetDayStorePol
 	return policy, err
 }
 
-func (s *DayService) getRepository(ctx context.Context, name string) (*Repository, error) {
+func (s *DayService) checkRequest(ctx context.Context, name string) error {
 	if err := s.Authorize(ctx); err != nil {
-		return nil, err
+		return err
 	}
+	if !dayRecordName.MatchString(name) {
+		return status.Errorf(codes.InvalidArgument, "name=%.80q, expected DATE-ledger-NUMBER-DIGEST-CURSOR", name)
+	}
+	return nil
+}
+
+func (s *DayService) getRepository() (*Repository, error) {
 	current, err := s.Runner.loadTarget()
 	switch {
 	case err != nil:
 		return nil, err
-	case !dayRecordName.MatchString(name):
-		return nil, status.Errorf(codes.InvalidArgument, "name=%.80q, expected DATE-ledger-NUMBER-DIGEST-CURSOR", name)
 	case current == nil:
 		return nil, status.Error(codes.FailedPrecondition, `the cluster has no continuous backup; see "cervane backup enable"`)
 	}
@@ -78,28 +84,50 @@ func (s *DayService) getRepository(ctx context.Context, name string) (*Repositor
 
 // PutDayRecord implements the day store service.
 func (s *DayService) PutDayRecord(ctx context.Context, record *pb.DayRecord) (*pb.PutDayRecordResponse, error) {
-	repository, err := s.getRepository(ctx, record.Name)
+	if err := s.checkRequest(ctx, record.Name); err != nil {
+		return nil, err
+	}
+	repository, err := s.getRepository()
 	if err == nil {
 		err = repository.checkClaim(ctx)
 	}
 	if err == nil {
 		err = repository.PutDayRecord(ctx, record.Name, record.Content)
 	}
+	if err == nil {
+		err = s.Copies.storeRecord(ctx, record.Name, record.Content, minFreePercent)
+	}
 	return &pb.PutDayRecordResponse{}, err
 }
 
-// GetDayRecord implements the day store service.
+// GetDayRecord implements the day store service. Without allows_local_copy, it succeeds only if both copies are intact
+// afterwards.
 func (s *DayService) GetDayRecord(ctx context.Context, request *pb.GetDayRecordRequest) (*pb.DayRecord, error) {
-	repository, err := s.getRepository(ctx, request.Name)
+	if err := s.checkRequest(ctx, request.Name); err != nil {
+		return nil, err
+	}
+	record := &pb.DayRecord{Name: request.Name}
+	var hasCopy bool
+	if record.Content, hasCopy = s.Copies.findRecord(ctx, request.Name); hasCopy && request.AllowsLocalCopy {
+		return record, nil
+	}
+	repository, err := s.getRepository()
 	if err != nil {
 		return nil, err
 	}
-	content, err := repository.GetDayRecord(ctx, request.Name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, status.Errorf(codes.NotFound, `the backup's location lacks %s/%s; if it is in an earlier one, run "cervane backup copy-days"`,
-			dayDirectory, request.Name)
+	remedy := `if it is in an earlier one, run "cervane backup copy-days BACKUP"`
+	if hasCopy {
+		remedy = `run "cervane backup copy-days", which stores the log archive's copy`
 	}
-	return &pb.DayRecord{Name: request.Name, Content: content}, err
+	switch record.Content, err = repository.GetDayRecord(ctx, request.Name); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, status.Errorf(codes.NotFound, "the backup's location lacks %s/%s; %s", dayDirectory, request.Name, remedy)
+	case errors.Is(err, errDamaged):
+		return nil, fmt.Errorf("%w; %s", err, remedy)
+	case err == nil && !hasCopy && !request.AllowsLocalCopy:
+		err = s.Copies.storeRecord(ctx, request.Name, record.Content, minRefillFreePercent)
+	}
+	return record, err
 }
 
 // StoreDayRecord stores record, and returns nil only once it has read the same content back from the location.

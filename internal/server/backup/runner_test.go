@@ -86,12 +86,6 @@ func (f *fixture) claimLocation() {
 	require.NoError(f, err)
 }
 
-func putDayRecord(ctx context.Context, runner *backup.Runner) error {
-	service := &backup.DayService{Runner: runner, Authorize: func(context.Context) error { return nil }}
-	_, err := service.PutDayRecord(ctx, &pb.DayRecord{Name: "2027-01-01-ledger-1-0123456789abcdef-1"})
-	return err
-}
-
 func TestStatusReportsADeletedChunkAndHasItStoredAgain(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendEntries(time.Second, ledger, shard)
@@ -145,7 +139,7 @@ func TestStatusReportsADamagedManifestAndHasItReplaced(t *testing.T) {
 func TestDayStoreServesBeforeTheFirstCopy(t *testing.T) {
 	f := newFixture(t, 1)
 	f.claimLocation()
-	require.NoError(t, putDayRecord(t.Context(), f.newRunner()))
+	require.NoError(t, putDayRecord(t.Context(), f.newDayService(f.newRunner())))
 }
 
 func TestLocationThatWasFoundEmptyTakesNoDayUntilItIsClaimed(t *testing.T) {
@@ -155,9 +149,9 @@ func TestLocationThatWasFoundEmptyTakesNoDayUntilItIsClaimed(t *testing.T) {
 	if status := f.waitForCut(runner, func(*pb.BackupStatus) bool { return true }); !strings.Contains(status.Problem, "was found empty") {
 		t.Errorf("status={%v}, expected an unclaimed location", status)
 	}
-	requireErrorText(t, putDayRecord(t.Context(), runner), "was found empty")
+	requireErrorText(t, putDayRecord(t.Context(), f.newDayService(runner)), "was found empty")
 	f.claimLocation()
-	require.NoError(t, putDayRecord(t.Context(), runner))
+	require.NoError(t, putDayRecord(t.Context(), f.newDayService(runner)))
 }
 
 func TestStatusShowsADisabledBackupUntilTheRunnerHasStopped(t *testing.T) {

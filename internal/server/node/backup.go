@@ -28,10 +28,12 @@ func (e *Environment) startBackup(store *archivestore.Store, archive *logarchive
 		Authorize:      func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleArchive) },
 	})
 	if e.ID == config.BackupArchiveID {
-		pb.RegisterDayStoreServiceServer(e.Server, &backup.DayService{
-			Runner:    runner,
+		days := &backup.DayService{
+			Runner: runner, Copies: backup.NewDayCopies(e.file.DataDirectory),
 			Authorize: func(ctx context.Context) error { return auth.RequireRole(ctx, config.RoleAdmin, config.RoleGateway) },
-		})
+		}
+		pb.RegisterDayStoreServiceServer(e.Server, days)
+		e.Go("day copies", days.RefillCopies)
 		runner.RegisterMetrics(e.Metrics)
 		e.Go("backup", runner.Run)
 	}

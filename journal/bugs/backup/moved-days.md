@@ -13,7 +13,20 @@ Refusing an empty location altogether was rejected, because a spare without the 
 
 **Tests.** `TestMovedDaysStayReadableAlsoAfterARestore`, `TestLocationThatWasFoundEmptyTakesNoDayUntilItIsClaimed`, `TestDayStoreServesBeforeTheFirstCopy`.
 
-## Still open
+## The second copy
 
-Until the next `cluster backup`, the location has the only copy of a day: `TestKnownIssueMovedDaySurvivesTheLossOfItsLocation`. Removing that needs a second continuous location.
-Two other ways were considered. A copy on the archive's disk grows without bound, and is lost with each replacement of that machine. Moving a day only after a `cluster backup` has copied it stops the moves of every cluster that takes none, until its disks are full.
+Until the next `cluster backup`, the location still had the only copy of a day, so one fault lost it. A review of the project's own records listed that.
+
+| Option | Verdict |
+|---|---|
+| Move a day only after a `cluster backup` has copied it | Stops the moves of every cluster that takes none, until its disks are full. |
+| A second continuous location | Stops the moves of every existing cluster until its operator has configured one. |
+| Drop the archive's copy once a `cluster backup` has the day | The cluster cannot know that such a directory is kept. |
+| **A copy on the disk of `archive-1`** | Chosen. It was first rejected because it is lost with that machine, but the location then refills it. |
+
+A record is stored in both places before its day is marked as moved. Statements are read from the local copy, which has a digest. A check of the location replaces a missing or damaged local copy, and so does an hourly refill for missing ones.
+The other direction is `backup copy-days`. A first design had `backup status` repair the location, which would have hidden its damage from a following `backup verify`.
+
+**Cost.** The disk of `archive-1` grows by one copy of each day, where it was bounded; without moves the cluster holds four. Two copies on one disk, as with a location on the archive's own, are still lost together.
+
+**Tests.** `TestMovedDaySurvivesTheLossOfItsLocation`, and `day_copies_test.go` in `internal/server/backup`.

@@ -113,7 +113,7 @@ func (m *dayMover) moveDay(ctx context.Context, ledger uint32, seal *pb.DaySeal)
 
 // checkStored fails unless the location has the first record that moveDay copies.
 func (m *dayMover) checkStored(ctx context.Context, ledger uint32, seal *pb.DaySeal) error {
-	if _, err := m.moved.fetchRecord(ctx, seal, ledger, archive.ListIndexParts(seal)[0].Cursor); err != nil {
+	if _, err := m.moved.fetchRecord(ctx, seal, ledger, archive.ListIndexParts(seal)[0].Cursor, false); err != nil {
 		return err
 	}
 	return nil

@@ -48,7 +48,7 @@ func (m *movedDays) readLocation(ctx context.Context, seal *pb.DaySeal, ledger u
 	m.mutex.Unlock()
 	if !isCached {
 		var err *pb.Error
-		if record, err = m.fetchRecord(ctx, seal, ledger, location.Cursor); err != nil {
+		if record, err = m.fetchRecord(ctx, seal, ledger, location.Cursor, true); err != nil {
 			return nil, err
 		}
 		m.mutex.Lock()
@@ -61,12 +61,14 @@ func (m *movedDays) readLocation(ctx context.Context, seal *pb.DaySeal, ledger u
 	return nil, pb.NewError(apierror.Internal, "the moved record %s has only %d bytes", name, len(record))
 }
 
-func (m *movedDays) fetchRecord(ctx context.Context, seal *pb.DaySeal, ledger uint32, cursor uint64) ([]byte, *pb.Error) {
+// fetchRecord takes pb.GetDayRecordRequest.allows_local_copy.
+func (m *movedDays) fetchRecord(ctx context.Context, seal *pb.DaySeal, ledger uint32, cursor uint64, allowsLocalCopy bool) ([]byte, *pb.Error) {
 	cause := "the cluster has no log archive"
 	if store := m.findStore(); store != nil {
 		ctx, cancel := context.WithTimeout(ctx, dayStoreTimeout)
 		defer cancel()
-		record, err := store.GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: archive.FormatRecordName(seal, ledger, cursor)})
+		request := &pb.GetDayRecordRequest{Name: archive.FormatRecordName(seal, ledger, cursor), AllowsLocalCopy: allowsLocalCopy}
+		record, err := store.GetDayRecord(ctx, request)
 		if err == nil {
 			return record.Content, nil
 		}
