@@ -20,8 +20,8 @@ type Calendar struct {
 	UnreachableLedgers []uint32
 	// leadLedger is ledger 1, or else the standby ledger if that has answered with a copy of the calendar, or else 0.
 	leadLedger uint32
-	// timeMS is the clock of the lead ledger.
-	timeMS int64
+	// timeMS is the clock of the lead ledger, and standbyTimeMS that of the standby ledger, or 0.
+	timeMS, standbyTimeMS int64
 	// announcedLedgerCount is that of ledger 1.
 	announcedLedgerCount uint32
 	// completeFromMS has, for each ledger, the first timeout from which it has all of a cycle's history.
@@ -193,6 +193,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		}
 		if calendar.leadLedger == 0 && result != nil && (index == 0 || result.Day.GetState().GetCalendarCopy() != nil) {
 			calendar.leadLedger, calendar.timeMS = uint32(index+1), result.TimeMs
+		}
+		if index+1 == pb.StandbyLedger {
+			calendar.standbyTimeMS = result.GetTimeMs()
 		}
 		if index < pb.StandbyLedger {
 			calendar.lossTimeMS = max(calendar.lossTimeMS, result.GetLossAcceptedBeforeMs())

@@ -175,6 +175,7 @@ func (c *Closer) followCalendar(ctx context.Context, calendar *Calendar) {
 		c.awaitsTimeConfirmation = lead.UnconfirmedTimeGap != nil
 	}
 	if calendar.leadLedger == 1 {
+		calendar.confirmOutage(ctx, c.environment)
 		_, _ = calendar.copyToStandby(ctx, c.environment)
 		// Only a new gateway can have newer time-zone data. Gateways with different data would otherwise take turns.
 		if calendar.publishTimeZone(ctx, c.environment, !c.hasReloadedTimeZone) == nil {

@@ -66,10 +66,9 @@ func TestKnownIssueLedgerInDoubtSharesCyclesWithAClosedOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "REFUSED", err)
 }
 
-// A ledger cannot tell an outage from a start with wrong clocks.
+// Ledgers 1 and 2 cannot tell their common outage from a start with wrong clocks.
 func TestKnownIssueScheduledCloseRunsAfterAnOutageOfAnHour(t *testing.T) {
-	f := newFixture(t)
-	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "17:00"}}}`)
+	f := newScheduledFixture(t)
 	f.restartAfterTimeGap(swap.DayMS)
 	_, closeError := f.closer.AdvanceCloses(t.Context())
 	var err error

@@ -46,6 +46,23 @@ func (c *Calendar) checkStandbySchedule(ctx context.Context, environment Environ
 	return err
 }
 
+// maxClockDistanceMS exceeds the skew of two ledgers' clocks, and the time between their answers.
+const maxClockDistanceMS = 30_000
+
+// confirmOutage confirms a gap in ledger 1's time if the standby ledger has reached the same time without one. The gap
+// is then an outage of ledger 1, and no start with wrong clocks.
+func (c *Calendar) confirmOutage(ctx context.Context, environment Environment) {
+	gap := c.States[0].GetUnconfirmedTimeGap()
+	if gap == nil || c.standbyTimeMS < max(gap.UntilMs, c.timeMS-maxClockDistanceMS) {
+		return
+	}
+	if standby := c.States[pb.StandbyLedger-1]; standby.GetUnconfirmedTimeGap() == nil && standby.GetCalendarCopy().GetConfirmedUntilMs() > 0 {
+		confirmation := &pb.DayCommand_ConfirmTime{ConfirmTime: &pb.ConfirmTimeRequest{GapUntilMs: gap.UntilMs}}
+		// The next calendar shows the effect.
+		_, _ = environment.ExecuteOnLedger(ctx, 1, pb.NewDayCommand(&pb.DayCommand{Kind: confirmation}))
+	}
+}
+
 // copyToStandby gives the standby ledger what it needs to lead the closes, and reports whether it has that.
 func (c *Calendar) copyToStandby(ctx context.Context, environment Environment) (isCopied bool, err *pb.Error) {
 	if len(c.States) < pb.StandbyLedger || !c.isReachable(1) || !c.isReachable(pb.StandbyLedger) ||
@@ -87,6 +104,10 @@ func (c *Calendar) buildCalendarCopy() *pb.CalendarCopy {
 		current.ConfirmedUntilMs = gap.UntilMs
 	}
 	if stored != nil {
+		// The standby ledger records its gaps since its first copy, so a positive value lets it vouch for each later one.
+		if current.ConfirmedUntilMs == 0 && first.UnconfirmedTimeGap == nil {
+			current.ConfirmedUntilMs = 1
+		}
 		return current
 	}
 	last := first.GetLastDay()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -207,4 +208,57 @@ func TestStandbyLedgerFollowsTheSchedule(t *testing.T) {
 			}
 		})
 	}
+}
+
+// runWithoutLedger1 advances only ledger 2's time by durationMS. Ledger 1 then starts with its clocks leadMS ahead.
+func (f *fixture) runWithoutLedger1(durationMS, leadMS int64) {
+	for endMS := f.timeMS + durationMS; f.timeMS < endMS; {
+		f.timeMS = min(f.timeMS+hourMS/2, endMS)
+		f.applyPayload(2, machine.RoleGateway, nil)
+	}
+	f.timeMS += leadMS
+	f.applyPayload(1, machine.RoleGateway, nil)
+}
+
+func newScheduledFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "17:00"}}}`)
+	return f
+}
+
+func TestScheduledCloseRunsAfterALongOutageOfLedger1(t *testing.T) {
+	f := newScheduledFixture(t)
+	f.advanceCloses()
+	f.runWithoutLedger1(2*hourMS, 0)
+	f.advanceCloses()
+	f.runUntil(startTimeMS + 17*hourMS)
+	f.advanceCloses()
+	f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+}
+
+func TestStandbyLedgerConfirmsNoGapThatItHasNotRunThrough(t *testing.T) {
+	for name, createGap := range map[string]func(*fixture){
+		"ledger 1 is ahead": func(f *fixture) { f.runWithoutLedger1(2*hourMS, swap.DayMS) },
+		"ledger 1 stays ahead": func(f *fixture) {
+			f.runWithoutLedger1(18*hourMS, 0)
+			f.timeMS += hourMS / 2
+			f.applyPayload(1, machine.RoleGateway, nil)
+		},
+		"both have the gap": func(f *fixture) { f.restartAfterTimeGap(swap.DayMS) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newScheduledFixture(t)
+			f.advanceCloses()
+			createGap(f)
+			f.requireCloseAwaitsConfirmation()
+			f.requireCloseAwaitsConfirmation()
+		})
+	}
+	t.Run("the first copy follows the gap", func(t *testing.T) {
+		f := newScheduledFixture(t)
+		f.restartAfterTimeGap(swap.DayMS)
+		for range 5 {
+			f.requireCloseAwaitsConfirmation()
+		}
+	})
 }

@@ -15,6 +15,7 @@
 - [A cut-off in the middle of a log entry misplaced the writes after it](cut-off-in-entry.md)
 - [A paying close cut a ledger off without paying](cut-off-without-payments.md)
 - [A day's phase decreased while a ledger was added](day-phase-decreases.md)
+- [A closed day was read one block for each round trip](day-read-one-block-at-a-time.md)
 - [A gateway reported a closed day as `CUT_OFF`](day-with-unknown-ledger.md)
 - [A debtor moved a disputed debt out of a close](disputed-debt-leaves-close.md)
 - [A query of the debts due in a period skips batches that expire during the read](due-period-skips-expired.md)
@@ -30,6 +31,7 @@
 - [A ledger that failed during the cut-off stopped the other ledgers' cycles](ledger-fails-at-cut-off.md)
 - [A close at 24:00 paid the next date's urgent debt first](midnight-close-pays-next-date.md)
 - [Finished cycles expired while their day was open](open-day-cycles-expire.md)
+- [An outage of ledger 1 stopped the schedule](outage-stops-schedule.md) (known issue)
 - [A close left due debts unpaid although their debtor had the funds](pay-due-concurrent-gateways.md)
 - [The close of a past date paid debts of later dates](pay-due-early.md)
 - [The close paid a debtor's newer debt before its older one](pay-due-order.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -70,6 +71,12 @@ func (e closingEnvironment) ExecuteOnLedger(
 	ledger, err := e.groups.GetLedger(number)
 	if err != nil {
 		return nil, err
+	}
+	if command.GetDay().GetConfirmTime() != nil {
+		// The ledger logs an action, which needs an actor.
+		actor := wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, "")
+		result := ledger.ExecuteBatch(ctx, groupclient.EncodeCommands(actor, command))
+		return result, result.Error
 	}
 	// The statements' records have megabytes.
 	result := ledger.ExecuteTransfer(ctx, command)
