@@ -48,7 +48,7 @@
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
 - [One rejected raise blocked a remainder permanently](rejected-raise-blocks-remainder.md)
-- [A day that was closed again had a negative balance](repeated-close-is-negative.md) (known issue)
+- [A day that was closed again had a negative balance](repeated-close-is-negative.md)
 - [A repeated cancellation overtook the writes that it had followed](repetition-overtakes-a-waiting-write.md) (known issue)
 - [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [A restored ledger with a waiting leg could neither be funded nor resumed](restore-while-a-leg-waits.md)
