@@ -2097,6 +2097,8 @@ type MemberReport struct {
 	Candidacy *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
 	// Set in an answer: the sender's machine has just booted, and its time source has yet to correct its wall clock.
 	IsTimeSourcePending bool `protobuf:"varint,92,opt,name=is_time_source_pending,json=isTimeSourcePending,proto3" json:"is_time_source_pending,omitempty"`
+	// Set in an answer by a fenced member that may campaign, and has applied an entry of its term: the time that it has applied.
+	FencedAppliedTimeMs int64 `protobuf:"varint,93,opt,name=fenced_applied_time_ms,json=fencedAppliedTimeMs,proto3" json:"fenced_applied_time_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2416,6 +2418,13 @@ func (x *MemberReport) GetIsTimeSourcePending() bool {
 		return x.IsTimeSourcePending
 	}
 	return false
+}
+
+func (x *MemberReport) GetFencedAppliedTimeMs() int64 {
+	if x != nil {
+		return x.FencedAppliedTimeMs
+	}
+	return 0
 }
 
 // Candidacy says how well a replica would serve as the leader, or a finder as the active one.
@@ -3423,7 +3432,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x80\x0e\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xb5\x0e\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3469,7 +3478,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x123\n" +
-	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePendingB\x11\n" +
+	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePending\x123\n" +
+	"\x16fenced_applied_time_ms\x18] \x01(\x03R\x13fencedAppliedTimeMsB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-J\x04\b[\x10\\\"\xbd\x02\n" +
 	"\tCandidacy\x12\x1f\n" +

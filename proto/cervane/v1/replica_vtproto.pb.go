@@ -1681,6 +1681,13 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencedAppliedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedAppliedTimeMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsTimeSourcePending {
 		i--
 		if m.IsTimeSourcePending {
@@ -3487,6 +3494,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.IsTimeSourcePending {
 		n += 3
+	}
+	if m.FencedAppliedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencedAppliedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8636,6 +8646,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTimeSourcePending = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAppliedTimeMs", wireType)
+			}
+			m.FencedAppliedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedAppliedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
