@@ -2980,8 +2980,10 @@ type DayResult struct {
 	Proposal *CloseProposal `protobuf:"bytes,30,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// With state: the highest ledger that has been announced to this one.
 	AnnouncedLedgerCount uint32 `protobuf:"varint,31,opt,name=announced_ledger_count,json=announcedLedgerCount,proto3" json:"announced_ledger_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With state: that of LedgerStatus.
+	AwaitsCompletion bool `protobuf:"varint,32,opt,name=awaits_completion,json=awaitsCompletion,proto3" json:"awaits_completion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
@@ -3131,6 +3133,13 @@ func (x *DayResult) GetAnnouncedLedgerCount() uint32 {
 		return x.AnnouncedLedgerCount
 	}
 	return 0
+}
+
+func (x *DayResult) GetAwaitsCompletion() bool {
+	if x != nil {
+		return x.AwaitsCompletion
+	}
+	return false
 }
 
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
@@ -3491,7 +3500,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
 	"lastCursor\x12!\n" +
-	"\fposts_cursor\x18\x03 \x01(\x04R\vpostsCursor\"\xa0\x05\n" +
+	"\fposts_cursor\x18\x03 \x01(\x04R\vpostsCursor\"\xcd\x05\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -3511,7 +3520,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\bR\x0fhasPaymentsLeft\x12\x18\n" +
 	"\aversion\x18\v \x01(\rR\aversion\x125\n" +
 	"\bproposal\x18\x1e \x01(\v2\x19.cervane.v1.CloseProposalR\bproposal\x124\n" +
-	"\x16announced_ledger_count\x18\x1f \x01(\rR\x14announcedLedgerCount\"\xfe\x02\n" +
+	"\x16announced_ledger_count\x18\x1f \x01(\rR\x14announcedLedgerCount\x12+\n" +
+	"\x11awaits_completion\x18  \x01(\bR\x10awaitsCompletion\"\xfe\x02\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +

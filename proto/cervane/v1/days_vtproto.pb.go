@@ -2634,6 +2634,18 @@ func (m *DayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.AwaitsCompletion {
+		i--
+		if m.AwaitsCompletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AnnouncedLedgerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedLedgerCount))
 		i--
@@ -3981,6 +3993,9 @@ func (m *DayResult) SizeVT() (n int) {
 	}
 	if m.AnnouncedLedgerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedLedgerCount))
+	}
+	if m.AwaitsCompletion {
+		n += 3
 	}
 	if len(m.SkippedDebtors) > 0 {
 		for _, s := range m.SkippedDebtors {
@@ -10813,6 +10828,26 @@ func (m *DayResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCompletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsCompletion = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDebtors", wireType)
