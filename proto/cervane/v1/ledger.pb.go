@@ -4385,8 +4385,10 @@ type LedgerStatusQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects one page of revoked_tokens: those with a higher sequence. Without it the status has none.
 	AfterRevocationSequence *uint64 `protobuf:"varint,70,opt,name=after_revocation_sequence,json=afterRevocationSequence,proto3,oneof" json:"after_revocation_sequence,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Asks for LedgerQueryResult.history_start_ms.
+	WithHistoryStart bool `protobuf:"varint,71,opt,name=with_history_start,json=withHistoryStart,proto3" json:"with_history_start,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerStatusQuery) Reset() {
@@ -4426,6 +4428,13 @@ func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
 	return 0
 }
 
+func (x *LedgerStatusQuery) GetWithHistoryStart() bool {
+	if x != nil {
+		return x.WithHistoryStart
+	}
+	return false
+}
+
 // PostsQuery asks for the result that a new attempt of each post would have.
 type PostsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4433,7 +4442,9 @@ type PostsQuery struct {
 	// See PostObligationsRequest.
 	ResolvesIds bool `protobuf:"varint,2,opt,name=resolves_ids,json=resolvesIds,proto3" json:"resolves_ids,omitempty"`
 	// An operator's post conflicts with another one that awaits an approval.
-	IsByOperator  bool `protobuf:"varint,3,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
+	IsByOperator bool `protobuf:"varint,3,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
+	// Another token has issued the caller's.
+	IsDelegated   bool `protobuf:"varint,4,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4485,6 +4496,13 @@ func (x *PostsQuery) GetResolvesIds() bool {
 func (x *PostsQuery) GetIsByOperator() bool {
 	if x != nil {
 		return x.IsByOperator
+	}
+	return false
+}
+
+func (x *PostsQuery) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
 	}
 	return false
 }
@@ -5621,7 +5639,9 @@ type LedgerQueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See WriteBatchResponse.
 	ResolvedIds []string `protobuf:"bytes,530,rep,name=resolved_ids,json=resolvedIds,proto3" json:"resolved_ids,omitempty"`
-	Error       *Error   `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// No event from this time on has expired. 0 if the ledger's release does not report it.
+	HistoryStartMs int64  `protobuf:"varint,531,opt,name=history_start_ms,json=historyStartMs,proto3" json:"history_start_ms,omitempty"`
+	Error          *Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The ledger time and the cursor of the state that was read.
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -5721,6 +5741,13 @@ func (x *LedgerQueryResult) GetResolvedIds() []string {
 		return x.ResolvedIds
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetHistoryStartMs() int64 {
+	if x != nil {
+		return x.HistoryStartMs
+	}
+	return 0
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -7146,15 +7173,17 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\x03R\ttimeoutMs\"0\n" +
 	"\x10LegProgressQuery\x12\x1c\n" +
-	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
+	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"\xa0\x01\n" +
 	"\x11LedgerStatusQuery\x12?\n" +
-	"\x19after_revocation_sequence\x18F \x01(\x04H\x00R\x17afterRevocationSequence\x88\x01\x01B\x1c\n" +
-	"\x1a_after_revocation_sequence\"\x84\x01\n" +
+	"\x19after_revocation_sequence\x18F \x01(\x04H\x00R\x17afterRevocationSequence\x88\x01\x01\x12,\n" +
+	"\x12with_history_start\x18G \x01(\bR\x10withHistoryStartB\x1c\n" +
+	"\x1a_after_revocation_sequence\"\xa7\x01\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
 	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\x12!\n" +
 	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\x12$\n" +
-	"\x0eis_by_operator\x18\x03 \x01(\bR\fisByOperator\"H\n" +
+	"\x0eis_by_operator\x18\x03 \x01(\bR\fisByOperator\x12!\n" +
+	"\fis_delegated\x18\x04 \x01(\bR\visDelegated\"H\n" +
 	"\rDepositsQuery\x127\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"O\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
@@ -7242,9 +7271,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe8\x12\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x93\x13\n" +
 	"\x11LedgerQueryResult\x12\"\n" +
-	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12'\n" +
+	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12)\n" +
+	"\x10history_start_ms\x18\x93\x04 \x01(\x03R\x0ehistoryStartMs\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +

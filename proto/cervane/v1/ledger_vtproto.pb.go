@@ -4409,6 +4409,18 @@ func (m *LedgerStatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithHistoryStart {
+		i--
+		if m.WithHistoryStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AfterRevocationSequence != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterRevocationSequence))
 		i--
@@ -4448,6 +4460,16 @@ func (m *PostsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDelegated {
+		i--
+		if m.IsDelegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsByOperator {
 		i--
@@ -5507,6 +5529,13 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.HistoryStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartMs))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.ResolvedIds) > 0 {
 		for iNdEx := len(m.ResolvedIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8695,6 +8724,9 @@ func (m *LedgerStatusQuery) SizeVT() (n int) {
 	if m.AfterRevocationSequence != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterRevocationSequence))
 	}
+	if m.WithHistoryStart {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8715,6 +8747,9 @@ func (m *PostsQuery) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsByOperator {
+		n += 2
+	}
+	if m.IsDelegated {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9337,6 +9372,9 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HistoryStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartMs))
 	}
 	if m.FirstQualifiedIdCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstQualifiedIdCursor))
@@ -19600,6 +19638,26 @@ func (m *LedgerStatusQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterRevocationSequence = &v
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithHistoryStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithHistoryStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19725,6 +19783,26 @@ func (m *PostsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsByOperator = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23782,6 +23860,25 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResolvedIds = append(m.ResolvedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartMs", wireType)
+			}
+			m.HistoryStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstQualifiedIdCursor", wireType)
