@@ -258,6 +258,8 @@ const (
 	// VersionGuardTable: every write passes the guards of its row in the ledger's table, and an ID that awaits an approval
 	// takes no other write of an operator.
 	VersionGuardTable = 8
+	// VersionPendingIDs: an ID that awaits an approval takes no other fields from a member either.
+	VersionPendingIDs = 8
 	// VersionDecisionVerdicts: the used ID of an approval's decision keeps the verdict of the decided write.
 	VersionDecisionVerdicts = 8
 	// VersionCaselessVaultAddresses: a vault's address pattern and excluded addresses match in any letter case.

@@ -105,6 +105,19 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	return l.reportPendingApproval(stored.Approval)
 }
 
+// checkPendingID returns the result of a member's command if an operator's write with its ID and other fields awaits an
+// approval, or else nil. An operator has got ID_CONFLICT for those fields, or would, and that is a verdict.
+func (l *Ledger) checkPendingID(command *pb.LedgerCommand) *pb.LedgerResult {
+	if l.version < machine.VersionPendingIDs || command.Reapplication != nil || !l.isAwaitingApproval(command) ||
+		computeWriteDigest(l.approvals.FindItem(l.getApprovalID(command)).Command) == computeWriteDigest(command) {
+		return nil
+	}
+	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
+		return result
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "an operator's write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
+}
+
 // rejectAtApprovalLimit stores its final error as the verdict of command, as clients expect of LIMIT_REACHED.
 func (l *Ledger) rejectAtApprovalLimit(command *pb.LedgerCommand) *pb.LedgerResult {
 	const format = "ledger=%d has its maximum of %d writes that await an approval"

@@ -63,8 +63,13 @@ func (l *Ledger) needsApproval(command *pb.LedgerCommand) bool {
 
 // needsPostApproval is needsApproval for a post, without building its command.
 func (l *Ledger) needsPostApproval(post *wire.Post) bool {
-	return l.approvalThreshold != 0 && post.Amount > l.approvalThreshold || l.approvals.GetCount() > 0 &&
-		l.version >= machine.VersionGuardTable && l.approvals.FindItem(getPostApprovalID(post.Debtor, post.ID, post.Attempt)) != nil
+	return l.approvalThreshold != 0 && post.Amount > l.approvalThreshold || l.isPostAwaitingApproval(post)
+}
+
+// isPostAwaitingApproval is isAwaitingApproval for a post, without building its command.
+func (l *Ledger) isPostAwaitingApproval(post *wire.Post) bool {
+	return l.approvals.GetCount() > 0 && l.version >= machine.VersionGuardTable &&
+		l.approvals.FindItem(getPostApprovalID(post.Debtor, post.ID, post.Attempt)) != nil
 }
 
 // describeLargeWrite returns the description of a write that needs an approval, or nil.

@@ -165,6 +165,31 @@ func TestIDThatAwaitsAnApprovalTakesNoOtherWrite(t *testing.T) {
 	f.expectFunds("bob", 560, 0, 0)
 }
 
+func TestMemberCannotReuseAnIDThatAwaitsAnApproval(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint8]pb.ErrorCode{
+		machine.VersionPendingIDs - 1: codeSuccess, machine.VersionPendingIDs: pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+	} {
+		f := newFundedFixtureInVersion(t, version)
+		olga, alice := f.asOperator("olga"), f.asMember("alice")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		for _, buildWrite := range []func(id string, amount int64) any{
+			func(id string, amount int64) any {
+				return &pb.TransferCommand{RequestId: id, Payer: "alice", Payee: "bob", Amount: amount}
+			},
+			func(id string, amount int64) any {
+				return &pb.PostCommand{Debtor: "alice", Id: id, Creditor: "bob", Amount: amount}
+			},
+		} {
+			olga.expectWrite(buildWrite("changed", 20), codeApprovalPending)
+			alice.expectWrite(buildWrite("changed", 5), expected)
+			olga.expectWrite(buildWrite("changed", 5), expected)
+			olga.expectWrite(buildWrite("same", 20), codeApprovalPending)
+			alice.expectWrite(buildWrite("same", 20), codeSuccess)
+		}
+	}
+}
+
 func TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

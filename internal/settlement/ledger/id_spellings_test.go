@@ -99,8 +99,8 @@ func TestOperatorsCheckConflictsWithAPendingPost(t *testing.T) {
 		if results[2].Error.GetCode() != expectedCode || results[3].Error != nil {
 			t.Errorf("is_by_operator=%t: results=%v, expected code=%s only above the threshold", isByOperator, results[2:], expectedCode)
 		}
-		if results[0].Error.GetCode() != expectedCode || (results[1].Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT) != isByOperator {
-			t.Errorf("is_by_operator=%t: results=%v, expected a conflict only for an operator's other fields", isByOperator, results)
+		if results[0].Error.GetCode() != expectedCode || results[1].Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+			t.Errorf("is_by_operator=%t: results=%v, expected a conflict only for other fields", isByOperator, results)
 		}
 	}
 }

@@ -179,7 +179,7 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 	}
 	for write := new(wire.Write); reader.ReadWrite(write); {
 		post := &write.Post
-		needsApproval := reader.Actor.IsOperator() && p.ledger.needsPostApproval(post)
+		needsApproval := reader.Actor.IsOperator() && p.ledger.needsPostApproval(post) || p.ledger.isPostAwaitingApproval(post)
 		if write.Command != nil || needsApproval || !p.isAdmissible(post) {
 			// A retryable result would refuse the rest of an ordered batch.
 			if header != nil && header.IsOrdered {

@@ -19,7 +19,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	var unopenedIndexes []int
 	needsApproval := make([]bool, len(query.Posts))
 	var pendingDigests map[[2]string]uint64
-	if query.IsByOperator {
+	if query.IsByOperator || l.version >= machine.VersionPendingIDs {
 		pendingDigests = l.listPendingPosts()
 	}
 	for index, message := range query.Posts {

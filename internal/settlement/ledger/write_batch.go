@@ -84,6 +84,11 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 	if isByOperator && write.Command == nil && write.err == nil && (len(undecided) > 0 || l.needsPostApproval(&write.Post)) {
 		return l.applyOperatorWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}, header, undecided)
 	}
+	if header != nil && !isByOperator && write.Command == nil && write.err == nil && l.isPostAwaitingApproval(&write.Post) {
+		if result := l.checkPendingID(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}); result != nil {
+			return result
+		}
+	}
 	var quotaError *pb.Error
 	if header != nil && header.IsOverQuota {
 		quotaError = pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "the quota of stored IDs is spent")
@@ -103,6 +108,11 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
 	if isByOperator && (l.approvalThreshold != 0 || l.version >= machine.VersionGuardTable && command.Reapplication == nil) {
 		return l.applyOperatorWrite(&command, header, undecided)
+	}
+	if header != nil && !isByOperator {
+		if result := l.checkPendingID(&command); result != nil {
+			return result
+		}
 	}
 	return l.applyAsFirstActor(&command)
 }
