@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/objectstore/s3test"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -75,6 +76,8 @@ func TestCheckOfMovedDaysReadsEachRecord(t *testing.T) {
 		requireNoError(t, store.PutObject(t.Context(), name, content))
 	}
 	requireNoError(t, recovery.CheckMovedDays(t.Context(), started.Access))
+	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
+	requireErrorContaining(t, recovery.CheckMovedDays(t.Context(), started.Access), "list the moved days of ledger=2")
 }
 
 func closeMovedDates(t *testing.T, api *client.Client) {

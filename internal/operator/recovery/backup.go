@@ -51,7 +51,7 @@ func Open(ctx context.Context, source Source) (_ *Backup, err error) {
 	if opened.objects, err = objectstore.Open(source.Location); err != nil {
 		return nil, err
 	}
-	if opened.Descriptor, err = backup.ReadDescriptor(ctx, opened.objects); err != nil {
+	if opened.Descriptor, err = backup.FindDescriptor(ctx, opened.objects, source.loadKey); err != nil {
 		return nil, err
 	}
 	if opened.Version < 1 || opened.Version > backup.FormatVersion {

@@ -155,7 +155,7 @@ func (s Source) openDayRepository(ctx context.Context) (*backup.Repository, erro
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := backup.ReadDescriptor(ctx, objects)
+	descriptor, err := backup.FindDescriptor(ctx, objects, s.loadKey)
 	if err != nil {
 		return nil, err
 	}
@@ -173,13 +173,13 @@ func connectToDayStore(access *cluster.Access) pb.DayStoreServiceClient {
 }
 
 // CheckMovedDays fails unless the location of the continuous backup has each record of each moved day intact. The log
-// archive then has its copy too. It omits a ledger that does not answer.
+// archive then has its copy too. It also fails if a ledger does not answer.
 func CheckMovedDays(ctx context.Context, access *cluster.Access) error {
-	daysByLedger, _ := fetchMovedDays(ctx, access, statusTimeout)
-	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+	daysByLedger, listError := fetchMovedDays(ctx, access, statusTimeout)
+	return errors.Join(listError, checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
 		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
 		return record.GetContent(), err
-	})
+	}))
 }
 
 // RepairMovedDays stores the log archive's copy of each record that the location of the continuous backup cannot return.

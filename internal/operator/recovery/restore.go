@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -85,19 +84,25 @@ func checkStateTime(stateTime, now time.Time) error {
 	return nil
 }
 
-// reserveFirstIndex returns the first index of the restored logs, and records it in the backup for later restores.
+// chooseFirstIndex returns the first index of logs that are restored at now.
+func (b *Backup) chooseFirstIndex(ctx context.Context, lastCursor uint64, now time.Time) (uint64, error) {
+	content, err := b.objects.GetObject(ctx, cluster.UsedIndexFileName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("read the backup's %s: %w", cluster.UsedIndexFileName, err)
+	}
+	// A damaged record says as little as a deleted one, and only a restore on a slow clock needs it.
+	var record cluster.UsedIndexRecord
+	_ = json.Unmarshal(content, &record)
+	record.UsedIndex = max(record.UsedIndex, lastCursor)
+	return record.ChooseFirstIndex(now)
+}
+
+// reserveFirstIndex is chooseFirstIndex, and records the result in the backup for later restores.
 func (b *Backup) reserveFirstIndex(ctx context.Context, stateTime time.Time, lastCursor uint64, now time.Time) (uint64, error) {
 	if err := checkStateTime(stateTime, now); err != nil {
 		return 0, err
 	}
-	var record cluster.UsedIndexRecord
-	if content, err := b.objects.GetObject(ctx, cluster.UsedIndexFileName); !errors.Is(err, fs.ErrNotExist) {
-		if err := cmp.Or(err, json.Unmarshal(content, &record)); err != nil {
-			return 0, fmt.Errorf("read the backup's %s: %w", cluster.UsedIndexFileName, err)
-		}
-	}
-	record.UsedIndex = max(record.UsedIndex, lastCursor)
-	firstIndex, err := record.ChooseFirstIndex(now)
+	firstIndex, err := b.chooseFirstIndex(ctx, lastCursor, now)
 	if err == nil {
 		// A backup may be read-only.
 		_ = b.objects.PutObject(ctx, cluster.UsedIndexFileName, cluster.UsedIndexRecord{UsedIndex: firstIndex}.Encode())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -49,6 +50,17 @@ func TestRestoreFollowsRightClockAndBackupOfFastOne(t *testing.T) {
 		if firstIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, now); err == nil {
 			t.Errorf("time=%s: first_index=%d, expected an error", now, firstIndex)
 		}
+	}
+}
+
+func TestDamagedIndexRecordPreventsNoRestore(t *testing.T) {
+	t.Parallel()
+	backup := createEmptyBackup(t)
+	require.NoError(t, backup.objects.PutObject(t.Context(), cluster.UsedIndexFileName, []byte(`{"use`)))
+	earlierIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, backupTime.Add(time.Hour))
+	require.NoError(t, err)
+	if firstIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, backupTime); err != nil || firstIndex <= earlierIndex {
+		t.Errorf("first_index=%d and error=%v, expected more than the recorded %d", firstIndex, err, earlierIndex)
 	}
 }
 

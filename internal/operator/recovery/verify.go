@@ -34,6 +34,9 @@ func (b *Backup) Verify(ctx context.Context, state *backup.State) (verification 
 	if err := checkStateTime(state.Time, time.Now()); err != nil {
 		return verification, err
 	}
+	if _, err := b.chooseFirstIndex(ctx, 0, time.Now()); err != nil {
+		return verification, err
+	}
 	// The replay comes first, because the retention may delete the state during a long download.
 	replayed, err := b.replayState(ctx, state)
 	if err != nil {

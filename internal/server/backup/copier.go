@@ -128,6 +128,10 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 // take the place of the known one, as when a file system is mounted after the archive has started.
 func (c *Copier) refreshRepository(ctx context.Context) error {
 	descriptor, isNew, err := c.config.Repository.openLocation(ctx)
+	if err == nil && descriptor.isRecovered {
+		descriptor.RetentionNS, descriptor.IsUnclaimed = c.config.Retention.Nanoseconds(), c.isUnclaimed
+		err = c.config.Repository.writeDescriptor(ctx, descriptor)
+	}
 	if err != nil {
 		return err
 	}

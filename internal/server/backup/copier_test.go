@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -28,6 +29,33 @@ func TestNextCopyStoresADeletedChunkAgain(t *testing.T) {
 	f.appendEntries(time.Second, ledger, shard)
 	f.copyArchives()
 	f.requireState(time.Time{}, 20, 20)
+}
+
+func TestBackupOutlastsItsDescriptor(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"deleted": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 40) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.appendEntries(time.Second, ledger, shard)
+			f.copyArchives()
+			path := filepath.Join(f.directory, backup.DescriptorName)
+			require.NoError(t, damage(path))
+			f.requireState(time.Time{}, 10, 10)
+			otherKey, err := backup.GenerateKey()
+			require.NoError(t, err)
+			if _, err := backup.NewRepository(f.objects, otherKey, clusterID).ClaimLocation(t.Context(), nil); err == nil {
+				t.Error("a repository with another key has claimed the location")
+			}
+			f.appendEntries(time.Second, ledger, shard)
+			f.copyArchives()
+			var stored backup.Descriptor
+			content, err := os.ReadFile(path)
+			if err := errors.Join(err, json.Unmarshal(content, &stored)); err != nil || stored.ClusterID != clusterID || stored.RetentionNS == 0 {
+				t.Errorf("descriptor=%+v and error=%v after the next copy, expected the cluster's with a retention", stored, err)
+			}
+		})
+	}
 }
 
 func (f *fixture) damageLastManifest() (path string) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -24,13 +25,26 @@ type Descriptor struct {
 	RetentionNS int64 `json:"retention_ns,omitempty"`
 	// IsUnclaimed is true if a Copier has found the location empty, and no operator has claimed it since.
 	IsUnclaimed bool `json:"is_unclaimed,omitempty"`
+	// isRecovered is true if FindDescriptor has derived it from a manifest.
+	isRecovered bool
 }
 
-// ReadDescriptor returns fs.ErrNotExist if objects holds no backup.
-func ReadDescriptor(ctx context.Context, objects objectstore.Store) (descriptor Descriptor, err error) {
+// FindDescriptor returns fs.ErrNotExist if objects holds no backup. It derives a descriptor that is missing or cannot be
+// decoded from a manifest, and only then calls loadKey.
+func FindDescriptor(ctx context.Context, objects objectstore.Store, loadKey func() (Key, error)) (descriptor Descriptor, err error) {
 	content, err := objects.GetObject(ctx, DescriptorName)
+	isLost := errors.Is(err, fs.ErrNotExist)
 	if err == nil {
 		err = json.Unmarshal(content, &descriptor)
+		isLost = err != nil
+	}
+	if isLost {
+		recovered, recoveryError := recoverDescriptor(ctx, objects, loadKey)
+		if recovered.isRecovered {
+			return recovered, nil
+		} else if recoveryError != nil {
+			err = fmt.Errorf("%w, and no manifest can replace it: %s", err, recoveryError.Error())
+		}
 	}
 	if err != nil {
 		return descriptor, fmt.Errorf("read the backup's %s: %w", DescriptorName, err)
@@ -38,9 +52,37 @@ func ReadDescriptor(ctx context.Context, objects objectstore.Store) (descriptor 
 	return descriptor, nil
 }
 
+// recoverDescriptor reads the latest intact manifest. Without any manifest, both results are zero.
+func recoverDescriptor(ctx context.Context, objects objectstore.Store, loadKey func() (Key, error)) (Descriptor, error) {
+	names, err := objects.ListObjects(ctx, manifestDirectory)
+	if len(names) == 0 {
+		return Descriptor{}, err
+	}
+	key, err := loadKey()
+	if err != nil {
+		return Descriptor{}, err
+	}
+	repository := NewRepository(objects, key, "")
+	for _, name := range slices.Backward(names) {
+		manifest, err := repository.getManifest(ctx, name)
+		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return Descriptor{}, err
+		}
+		cluster, err := parseCluster(manifest.Deployment)
+		if err != nil {
+			return Descriptor{}, err
+		}
+		repository.descriptor.ClusterID, repository.descriptor.isRecovered = cluster.ID, true
+		return repository.descriptor, nil
+	}
+	return Descriptor{}, fmt.Errorf("the key with key_id=%s decrypts none of %d", repository.descriptor.KeyID, len(names))
+}
+
 // CheckDescriptor fails unless the location holds a backup of the repository's format, cluster and key.
 func (r *Repository) CheckDescriptor(ctx context.Context) (Descriptor, error) {
-	actual, err := ReadDescriptor(ctx, r.objects)
+	actual, err := FindDescriptor(ctx, r.objects, func() (Key, error) { return r.key, nil })
 	switch {
 	case err != nil:
 	case actual.ClusterID != r.descriptor.ClusterID:

@@ -9,6 +9,7 @@
 - [`backup status` on a damaged manifest stopped the backup](damaged-manifest-stops-copies.md)
 - [`accept-loss --without` did not wait for a silent log archive](decision-ignores-silent-archive.md)
 - [A repeated `backup enable` reset the retention, or replaced the key](enable-resets-settings.md)
+- [One small object could make a backup useless](lost-descriptor.md)
 - [Moved days were not verified, had no second copy, and could go to an empty mount point](moved-days.md)
 - [Directory markers, versions and temporary credentials of a store](object-stores.md)
 - [One archive that was down stopped the backup of all groups](one-archive-down.md)

@@ -55,7 +55,7 @@
 - [A witness that was still starting missed a rollback](slow-witness.md)
 - [Failed snapshot transfers were repeated at once](snapshot-retries.md)
 - [A restarted group chose a time that the others did not have](start-time-regressions.md)
-- [A starved follower delayed a failover](starved-follower.md) (known issue)
+- [A starved follower delayed a failover](starved-follower.md)
 - [A starved leader kept its role for seconds](starved-leader.md)
 - [The term IDs of a witness that answered in time were not compared](survey-ignores-witnessed-terms.md)
 - [Two lost disks of three gave an old balance](two-disks-lost.md)
