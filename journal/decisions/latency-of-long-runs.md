@@ -68,8 +68,20 @@ A heap also [loses its huge pages](huge-page-repair.md), which costs a few perce
 Memory follows the open debts, of which `tiered` adds 115,000 a second. With a constant 28,000 of them among 400,000 members, two ledgers with one replica took 48,000 postings a second for 80 s, in ever new pairs. The nodes had 1,265 MiB at second 20
 and 1,341 at second 80, which is at most 28 bytes for a posting and within the collector's swings. In heap profiles of seconds 46 and 80, the finder and the gateway were constant, and only a ledger's filters of used IDs and keys grew steadily.
 
-A report of 290 bytes for each posting, with changing members, came without its workload and was not reproduced. Members do not level off, because an account is never removed: by those profiles one takes about 160 bytes in each replica of each ledger
-that it uses, 310 in each finder and 115 in each replica of shard 1.
+A report of 290 bytes for each posting, with changing members, came without its workload. Accounts explain such a figure: one opens with a member's first debt on each ledger, and is never removed.
+By those profiles it takes about 160 bytes in each replica of each ledger that it uses, 310 in each finder and 115 in each replica of shard 1.
+
+It levels off. Four ledgers with one replica and one finder took 2.8 million posts and their cancellations between random pairs of 150,000 members, with at most 20,000 debts open:
+
+| Postings | Accounts | Live heap of all nodes, MiB | Of the finder |
+|---|---|---|---|
+| 200,000 | 292,114 | 319 | 80 |
+| 400,000 | 441,632 | 400 | 85 |
+| 1,200,000 | 588,998 | 343 | 89 |
+| 2,200,000 | 599,637 | 371 | 88 |
+| 2,800,000 | 599,952 | 453 | 89 |
+
+The sum swings by 100 MiB with the memtables of used IDs. Between its minima at 1.2 and 2.2 million, it rose by 29 bytes for a posting. The profiles show no lasting growth but the filters of used IDs and keys.
 
 ## What stands in the way
 
