@@ -975,7 +975,9 @@ type ArchiveIndex struct {
 	// False for a day that release 0.5.0 or an earlier one has closed, whose set_off_amount includes intraday set-offs.
 	HasExactTotals bool `protobuf:"varint,13,opt,name=has_exact_totals,json=hasExactTotals,proto3" json:"has_exact_totals,omitempty"`
 	// As in LedgerDay.
-	HasPaidDue    bool `protobuf:"varint,14,opt,name=has_paid_due,json=hasPaidDue,proto3" json:"has_paid_due,omitempty"`
+	HasPaidDue bool `protobuf:"varint,14,opt,name=has_paid_due,json=hasPaidDue,proto3" json:"has_paid_due,omitempty"`
+	// True for a day that was sealed from version 8 on, whose camt.053 IDs depend on the SHA-256 of this index.
+	HasContentIds bool `protobuf:"varint,16,opt,name=has_content_ids,json=hasContentIds,proto3" json:"has_content_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1113,13 @@ func (x *ArchiveIndex) GetHasExactTotals() bool {
 func (x *ArchiveIndex) GetHasPaidDue() bool {
 	if x != nil {
 		return x.HasPaidDue
+	}
+	return false
+}
+
+func (x *ArchiveIndex) GetHasContentIds() bool {
+	if x != nil {
+		return x.HasContentIds
 	}
 	return false
 }
@@ -3332,7 +3341,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fcounterparty_id\x18\x06 \x01(\tR\x0ecounterpartyId\x12\x17\n" +
 	"\ais_held\x18\a \x01(\bR\x06isHeld\x12\x1f\n" +
 	"\vis_excluded\x18\b \x01(\bR\n" +
-	"isExcluded\"\xba\x04\n" +
+	"isExcluded\"\xe2\x04\n" +
 	"\fArchiveIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\tR\x04date\x12#\n" +
@@ -3351,7 +3360,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x10has_exact_unpaid\x18P \x01(\bR\x0ehasExactUnpaid\x12(\n" +
 	"\x10has_exact_totals\x18\r \x01(\bR\x0ehasExactTotals\x12 \n" +
 	"\fhas_paid_due\x18\x0e \x01(\bR\n" +
-	"hasPaidDue\"\xe0\x01\n" +
+	"hasPaidDue\x12&\n" +
+	"\x0fhas_content_ids\x18\x10 \x01(\bR\rhasContentIds\"\xe0\x01\n" +
 	"\x11ArchiveBlockEntry\x127\n" +
 	"\blocation\x18\x01 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12+\n" +

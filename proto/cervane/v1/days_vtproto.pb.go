@@ -779,6 +779,18 @@ func (m *ArchiveIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.HasContentIds {
+		i--
+		if m.HasContentIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasPaidDue {
 		i--
 		if m.HasPaidDue {
@@ -3222,6 +3234,9 @@ func (m *ArchiveIndex) SizeVT() (n int) {
 	}
 	if m.HasPaidDue {
 		n += 2
+	}
+	if m.HasContentIds {
+		n += 3
 	}
 	if m.HasExactUnpaid {
 		n += 3
@@ -6396,6 +6411,26 @@ func (m *ArchiveIndex) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPaidDue = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContentIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContentIds = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasExactUnpaid", wireType)
