@@ -2,8 +2,11 @@ package closing_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -104,4 +107,49 @@ func TestLostDayIsClosedAgainWithoutALedgerThatWasAddedLater(t *testing.T) {
 			}
 		})
 	}
+}
+
+// acceptLoss makes a ledger await its lost legs.
+func (f *fixture) acceptLoss(number uint32) {
+	f.index++
+	f.histories[number-1].Apply(f.ledgers[number-1], &machine.Entry{Index: f.index, Version: f.version, TimeMS: f.timeMS, FollowsLoss: true})
+}
+
+func TestOtherLedgersCloseWhileOneAwaitsItsLostLegs(t *testing.T) {
+	for lostLedger := uint32(1); lostLedger <= 2; lostLedger++ {
+		t.Run(fmt.Sprint("ledger=", lostLedger), func(t *testing.T) {
+			f := newFixture(t)
+			outage := f.startStandbyOutage(0)
+			require.NoError(t, closeDate(outage, monday-1))
+			f.rollBackLedger(lostLedger)
+			f.acceptLoss(lostLedger)
+			expected := []pb.DayPhase{pb.DayClosed, pb.DayClosed}
+			expected[lostLedger-1] = dayUnknown
+			for _, date := range []uint32{monday, monday + 1} {
+				require.NoError(t, closeDate(outage, date))
+				f.requireLedgerPhases(date, expected...)
+			}
+			if day := f.readCalendar().States[2-lostLedger].FindDay(monday); day.CompleteFromMs != 0 {
+				t.Errorf("complete_from_ms=%d, expected 0 after the cluster's first day", day.CompleteFromMs)
+			}
+			f.applyText(lostLedger, `completion {finish: true}`)
+			outage.endOutage()
+			outage.endOutage()
+			f.requireLedgerPhases(monday+1, pb.DayClosed, pb.DayClosed)
+		})
+	}
+}
+
+func closeDate(outage *outageEnvironment, date uint32) error {
+	if err := outage.closeReachableLedgers(date); err != nil {
+		return err
+	}
+	return nil
+}
+
+func TestLedgerOfVersion7StoresNoProposalWhileItAwaitsItsLostLegs(t *testing.T) {
+	f := newFixtureWithVersion(t, machine.VersionWaitingLegs-1)
+	outage := f.startStandbyOutage(0)
+	f.acceptLoss(1)
+	requireErrorText(t, outage.closeReachableLedgers(monday), "closes no day")
 }

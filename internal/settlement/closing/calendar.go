@@ -18,6 +18,8 @@ type Calendar struct {
 	States []*pb.DayState
 	// UnreachableLedgers have not answered. Their states are nil, and they count in no phase.
 	UnreachableLedgers []uint32
+	// incompleteLedgers await their lost legs, and take no step of a close until then.
+	incompleteLedgers []uint32
 	// leadLedger is ledger 1, or else the standby ledger if that has answered with a copy of the calendar, or else 0.
 	leadLedger uint32
 	// timeMS is the clock of the lead ledger, and standbyTimeMS that of the standby ledger, or 0.
@@ -109,11 +111,12 @@ func (c *Calendar) isSkipped(date uint32) bool {
 	return false
 }
 
-// isActive reports whether the close of date waits for ledger. It does not while the ledger is down, or while an open
-// leg has outlasted the drain before its cut-off of that date or an earlier one.
+// isActive reports whether the close of date waits for ledger. It does not while the ledger is down or awaits its lost legs,
+// or while an open leg has outlasted the drain before its cut-off of that date or an earlier one.
 func (c *Calendar) isActive(ledger, date uint32) bool {
 	last := c.States[ledger-1].GetLastDay()
-	return c.isReachable(ledger) && !c.hasSkipped(ledger, date) && (last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
+	return c.isReachable(ledger) && !slices.Contains(c.incompleteLedgers, ledger) && !c.hasSkipped(ledger, date) &&
+		(last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
 }
 
 // listActiveLedgers returns the ledgers up to ledgerCount for which isActive holds.
@@ -199,6 +202,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		}
 		if index < pb.StandbyLedger {
 			calendar.lossTimeMS = max(calendar.lossTimeMS, result.GetLossAcceptedBeforeMs())
+		}
+		if result.GetDay().GetAwaitsCompletion() {
+			calendar.incompleteLedgers = append(calendar.incompleteLedgers, uint32(index+1))
 		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -13,13 +14,25 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
+// countRetainedDays closes 30 consecutive days without downLedger, which may be 0, and returns ledger 1's days of history.
+func countRetainedDays(t *testing.T, downLedger uint32) int64 {
 	f := newFixture(t)
 	f.closeDay(monday)
-	f.timeMS += 30 * swap.DayMS
-	f.advanceClosesInOutage()
+	outage := f.startStandbyOutage(downLedger)
+	for date := uint32(monday + 1); date <= monday+30; date++ {
+		f.runUntil(int64(date) * swap.DayMS)
+		require.NoError(t, closeDate(outage, date))
+	}
+	return (f.timeMS - f.getRetainedFromMS()) / swap.DayMS
+}
+
+// See journal/bugs/close/close-waits-for-ledger.md.
+func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
+	if dayCount := countRetainedDays(t, 0); dayCount > 8 {
+		t.Fatalf("without an outage, ledger=1 retains %d days of history, expected at most 8", dayCount)
+	}
 	var err error
-	if dayCount := (f.timeMS - f.getRetainedFromMS()) / swap.DayMS; dayCount > 8 {
+	if dayCount := countRetainedDays(t, 2); dayCount > 8 {
 		err = fmt.Errorf("ledger=1 retains %d days of history, expected at most 8", dayCount)
 	}
 	knownissue.ExpectFailure(t, "retains 30 days", err)

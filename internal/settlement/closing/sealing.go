@@ -62,7 +62,9 @@ func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.Ledge
 				return err
 			}
 		}
-		if lead.FindPreviousDay(day.Date) == nil && lead.CalendarCopy.GetUncoveredDate() == 0 {
+		// The lead ledger may have lost the earlier days.
+		hasPreviousDay := func(state *pb.DayState) bool { return state.FindPreviousDay(day.Date) != nil }
+		if !slices.ContainsFunc(calendar.States, hasPreviousDay) && lead.CalendarCopy.GetUncoveredDate() == 0 {
 			// A positive value marks the first day, also if no ledger has a horizon yet.
 			day.CompleteFromMs = max(day.CompleteFromMs, slices.Max(calendar.completeFromMS), 1)
 		}

@@ -21,16 +21,18 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d closes no day until all of its members are upgraded", l.config.ID)
 	}
-	if l.awaitsCompletion {
-		// A fence would refuse the lost legs of its day.
+	advance := command.GetDay().GetAdvance()
+	isProposal := advance != nil && command.GetDay().ProposedAfterDate != nil && l.version >= machine.VersionCloseProposals &&
+		!l.hasBegunAfter(command.GetDay().GetProposedAfterDate(), advance.Date)
+	// A fence would refuse the lost legs of its day. A proposal changes no day, and the other ledgers' closes need it.
+	if l.awaitsCompletion && (!isProposal || l.version < machine.VersionWaitingLegs) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d closes no day until an operator has completed its lost legs", l.config.ID)
 	}
 	switch kind := command.GetDay().GetKind().(type) {
 	case *pb.DayCommand_Advance:
-		if previousDate := command.GetDay().ProposedAfterDate; previousDate != nil &&
-			l.version >= machine.VersionCloseProposals && !l.hasBegunAfter(*previousDate, kind.Advance.GetDate()) {
-			return l.proposeClose(pb.NewCloseProposal(*previousDate, kind.Advance))
+		if isProposal {
+			return l.proposeClose(pb.NewCloseProposal(command.GetDay().GetProposedAfterDate(), advance))
 		}
 		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)
 	case *pb.DayCommand_PayDue:

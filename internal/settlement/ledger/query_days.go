@@ -45,6 +45,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 	result.Day.AnnouncedLedgerCount, result.LossAcceptedBeforeMs = l.inheritance.announcedLedgerCount, l.lossAcceptedBeforeMS
 	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
 	result.Day.IsPausedWithoutLease, result.Day.Version = l.paused && l.resumeAtMS == 0, uint32(l.version)
+	result.Day.AwaitsCompletion = l.awaitsCompletion
 	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {
 		// readJournal finds its first batch in the time index.

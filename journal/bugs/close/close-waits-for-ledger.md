@@ -1,12 +1,12 @@
 # A close waits for a dead ledger without a limit
 
 Partly fixed: the other ledgers now [close without it](../../decisions/close-without-a-ledger.md). The day as a whole still waits, and history still grows.
-The rest of this file describes the state before that. A review of the project's own records found it, and `TestKnownIssueHistoryIsBoundedWhileLedgerIsDown` shows it.
+A review of the project's own records found it, and `TestKnownIssueHistoryIsBoundedWhileLedgerIsDown` shows it.
 
 ## Cause
 
-A day's statements cover every ledger, and each cycle must be whole in one day. So no day closes while a ledger is down
-or a cycle is in doubt. History expires only once it is in a closed day, so the other ledgers keep all of theirs.
+A day's statements cover every ledger, and each cycle must be whole in one day. So the day as a whole does not close while a ledger is down
+or a cycle is in doubt. The other ledgers keep their history meanwhile.
 
 ## Why it stays
 
@@ -17,13 +17,20 @@ or a cycle is in doubt. History expires only once it is in a closed day, so the 
 - A cycle in doubt is either claimed or refunded on that ledger. The legs on the others must follow it, and belong to the day of the
   cycle's terms. Both outcomes again look the same, so the other ledgers of that cycle cannot seal the day either.
 
-**The history.** Every payment that a healthy ledger confirms meanwhile must appear in a later statement, so its record must be kept.
-Storage therefore grows with the payments, as the archive of closed days does in any case. A bound would have to drop confirmed
-payments, or to refuse writes on healthy ledgers, which lets one ledger stop the rest.
+**The history** has two causes.
 
-**What is left** is a constant factor: a ledger without a cycle in doubt could seal its own days, and keep their compressed archive instead of
-the journal. That was not built, because it would lose data. A ledger that stays down for longer than `history_retention` is
-likely to end in a restore, and `cluster reapply` takes the survivors' writes since the backup from this very history. The archive has no
-posts, amendments or controls. No member would get a statement earlier either, because that needs every ledger.
+- A ledger with a cycle in doubt cannot seal its day, and every payment that it confirms meanwhile must appear in a later statement. A bound would have to drop confirmed payments, or to refuse writes on healthy ledgers.
+  That history is smaller than the statements that it becomes: 690 against 830 bytes for each posting.
+- The other ledgers and the shards seal their days, but keep their history from the last day that all have closed. An earlier argument for that rested on `cluster reapply`, which no longer exists.
+  The [completion](../../decisions/completion-of-lost-legs.md) has the same need: if the absent ledger turns out to have lost data, only that history has its cycles, their secrets and the members' new restrictions. Disks then grow at up to 1.8 times their usual rate.
+
+The second is not impossible to fix, because the completion needs only the interval before the failure. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Let that history expire after `history_retention` | A long outage that ends in an accepted loss would leave its cycles split. |
+| Hold it only on ledgers that have shared a cycle with the absent one | It helps only a currency without trades, and not the shards. A ledger without any such peer would lose the suspensions of its lost interval. |
+| Keep that interval, and expire the later history | The complete fix. But the stream, the time index, the keys and every reader's check of `complete_from_ms` know one horizon and no gap. |
+| Copy the interval's cycles into the day archive | The completion, `GetCycle` and the audit would each need a second source. |
 
 The alert `DayNotClosed` reports the wait.

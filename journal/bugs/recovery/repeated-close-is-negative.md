@@ -13,7 +13,7 @@
 ## While a leg of the lost day waits
 
 A day is not cut off while one of its own legs waits. A transfer of the next day that was repeated meanwhile still fell into it. The work on that found two more ways to the same result:
-the waiting leg itself took a later leg's funds, and a run that completed no later leg, or `--abandon`, left the cut-off to the closers, which a transfer could overtake.
+the waiting leg itself took a later leg's funds, which an independent test showed too, and a run that completed no later leg, or `--abandon`, left the cut-off to the closers, which a transfer could overtake.
 
 **Fix.** The completion first names the lost days. The ledger follows their later funds as it does between a cut-off and its fence, and answers a payment that needs them with `PAYMENTS_SUSPENDED`.
 It also keeps the latest date of a completed leg, so every run and `--abandon` repeat the earlier cut-offs.
