@@ -287,6 +287,8 @@ const (
 	VersionUrgentFirst = 8
 	// VersionDeadlineBeforeChange: a missed deadline is recorded before any later change of its debt.
 	VersionDeadlineBeforeChange = 8
+	// VersionRoundSizes: a ledger reads pb.PayDueCommand.max_debt_count.
+	VersionRoundSizes = 8
 	// VersionLookaheads: a ledger's journal has records of journal.KindLookahead.
 	VersionLookaheads = 8
 )

@@ -2561,7 +2561,9 @@ type PayDueCommand struct {
 	Debts []*UnpaidDebt `protobuf:"bytes,2,rep,name=debts,proto3" json:"debts,omitempty"`
 	// For each of debts, the ID of its debtor's next older debt in the plan, or empty. From version 4 on, a debtor is
 	// skipped for the rest of the command once such a debt can still be paid.
-	PrecedingIds  []string `protobuf:"bytes,80,rep,name=preceding_ids,json=precedingIds,proto3" json:"preceding_ids,omitempty"`
+	PrecedingIds []string `protobuf:"bytes,80,rep,name=preceding_ids,json=precedingIds,proto3" json:"preceding_ids,omitempty"`
+	// From version 8 on: lowers the initial number of debts of the round. 0 leaves it.
+	MaxDebtCount  uint32 `protobuf:"varint,30,opt,name=max_debt_count,json=maxDebtCount,proto3" json:"max_debt_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2615,6 +2617,13 @@ func (x *PayDueCommand) GetPrecedingIds() []string {
 		return x.PrecedingIds
 	}
 	return nil
+}
+
+func (x *PayDueCommand) GetMaxDebtCount() uint32 {
+	if x != nil {
+		return x.MaxDebtCount
+	}
+	return 0
 }
 
 // StoreBlocksCommand appends one record to the archive stream, and extends the day's lease.
@@ -3484,11 +3493,12 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\thas_index\x18\x04 \x01(\bR\bhasIndex\x12#\n" +
 	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\x12'\n" +
 	"\x10has_paid_all_due\x18\x06 \x01(\bR\rhasPaidAllDue\x12)\n" +
-	"\x10pending_accounts\x18\a \x03(\x06R\x0fpendingAccounts\"v\n" +
+	"\x10pending_accounts\x18\a \x03(\x06R\x0fpendingAccounts\"\x9c\x01\n" +
 	"\rPayDueCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12,\n" +
 	"\x05debts\x18\x02 \x03(\v2\x16.cervane.v1.UnpaidDebtR\x05debts\x12#\n" +
-	"\rpreceding_ids\x18P \x03(\tR\fprecedingIds\"@\n" +
+	"\rpreceding_ids\x18P \x03(\tR\fprecedingIds\x12$\n" +
+	"\x0emax_debt_count\x18\x1e \x01(\rR\fmaxDebtCount\"@\n" +
 	"\x12StoreBlocksCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\x8c\x01\n" +

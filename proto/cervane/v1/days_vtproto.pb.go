@@ -2257,6 +2257,13 @@ func (m *PayDueCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.MaxDebtCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDebtCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Debts) > 0 {
 		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Debts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3816,6 +3823,9 @@ func (m *PayDueCommand) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxDebtCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDebtCount))
 	}
 	if len(m.PrecedingIds) > 0 {
 		for _, s := range m.PrecedingIds {
@@ -9788,6 +9798,25 @@ func (m *PayDueCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDebtCount", wireType)
+			}
+			m.MaxDebtCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxDebtCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PrecedingIds", wireType)
