@@ -101,3 +101,20 @@ func (f *Finder) RunDustStep(nowMS int64, hasEvent bool) []Cycle {
 
 // GetImportCapacity returns the number of further cycles that an import may start.
 func (f *Finder) GetImportCapacity() int { return f.getCapacity(shareImport) }
+
+// MaxStepScanCount is the work after which a worker starts no further search of one class.
+const MaxStepScanCount = maxStepScanCount
+
+// QueueDeferredSearch queues the search of a pair without a scan limit.
+func (f *Finder) QueueDeferredSearch(debtor, creditor int32) {
+	f.queueAlone(queuedSearch{search: search{debt{Pair: pairgraph.Pair{Debtor: debtor, Creditor: creditor}}}})
+}
+
+// RunDeferredSearches runs one step of them, and returns its work and the number of searches that are left.
+func (f *Finder) RunDeferredSearches() (scanCount, queuedCount int) {
+	f.runSearches(f.takeDeferredTasks(nil))
+	for _, done := range f.schedule.tasks {
+		scanCount += done.scanCount
+	}
+	return scanCount, f.schedule.deferred.GetLength()
+}

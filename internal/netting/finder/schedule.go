@@ -40,8 +40,9 @@ const (
 	// measured limit alone would shrink whenever cycles take over a quarter of Config.DrainTime, as with slow disks.
 	importAllowance = 50_000
 
-	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait.
-	minImportCount, maxImportMS = 1_000, 30_000
+	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait. It then continues
+	// while those exceed the postings of lateImportPeriodCount periods, unless the rate is high and may need the capacity.
+	minImportCount, maxImportMS, lateImportPeriodCount = 1_000, 30_000, 4
 
 	// A backlog of maxBacklogCount searches takes about two seconds. Beyond it, large amounts go first again.
 	minBacklogCount, maxBacklogCount = 1_000, 200_000
@@ -126,8 +127,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.netMatchingCycles()
 	f.closeWindow()
 	f.continueRelease()
-	schedule.isImporting = f.nowMS < f.window.importEndMS &&
-		schedule.busy.GetLength()+f.window.postings.GetCount() >= minImportCount
+	f.updateImport()
 	f.startJobIfDue()
 	share := shareSearch
 	if !f.hasCapacity(shareSearch) {
@@ -142,6 +142,22 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	started := slices.Clone(f.cycles.started)
 	f.cycles.started = f.cycles.started[:0]
 	return started
+}
+
+// updateImport sets schedule.isImporting from the waiting postings and searches whose cycles it limits.
+func (f *Finder) updateImport() {
+	schedule := &f.schedule
+	count := f.window.postings.GetCount() + schedule.busy.GetLength() + schedule.deferred.GetLength() +
+		len(f.batch.unchecked) + len(f.sweeps.changes)
+	if f.sweeps.isRunning {
+		count += f.sweeps.changeCount
+	}
+	if f.nowMS < f.window.importEndMS {
+		schedule.isImporting = count >= minImportCount
+		return
+	}
+	schedule.isImporting = schedule.isImporting && !f.isRateHigh() &&
+		count >= minImportCount+lateImportPeriodCount*f.window.arrivals.getRecentCount()
 }
 
 // canSearchLimited lets a plan have the graph to itself for a short time.
@@ -247,6 +263,14 @@ func (f *Finder) runSearches(tasks []task) {
 	}
 }
 
+func (f *Finder) queueSkipped(skipped *task) {
+	if skipped.isDeferred {
+		f.queueAlone(skipped.queuedSearch)
+	} else {
+		f.queueSearch(skipped.search, skipped.amount)
+	}
+}
+
 // finishTasks accounts for the work of tasks, and queues those again that have not ended.
 func (f *Finder) finishTasks(tasks []task) {
 	schedule := &f.schedule
@@ -254,6 +278,10 @@ func (f *Finder) finishTasks(tasks []task) {
 	var longCount, longHubScanCount int
 	for index := range tasks {
 		done := &tasks[index]
+		if done.isSkipped {
+			f.queueSkipped(done)
+			continue
+		}
 		class, _ := done.getClass()
 		taskCounts[class]++
 		scanCounts[class] += done.scanCount

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/netting/finder"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -121,15 +122,20 @@ func TestStandbyFindsOldAndRecentCyclesAfterTakeover(t *testing.T) {
 	}
 }
 
+// postLargeBurst posts a debt of each of 230 participants, whose names begin with prefix, to each other one.
+func (f *fixture) postLargeBurst(prefix string) {
+	for debtor := range 230 {
+		for creditor := range 230 {
+			f.postObligation(1, fmt.Sprint(prefix, debtor), fmt.Sprint(prefix, creditor), int64(1000+230*debtor+creditor))
+		}
+	}
+}
+
 func TestUnrelatedDebtsDoNotWaitForALargeBurst(t *testing.T) {
 	f := newWindowFixture(t)
 	f.postObligation(1, "a", "b", 3)
 	f.postObligation(1, "b", "a", 4)
-	for debtor := range 230 {
-		for creditor := range 230 {
-			f.postObligation(1, fmt.Sprint(debtor), fmt.Sprint(creditor), int64(1000+230*debtor+creditor))
-		}
-	}
+	f.postLargeBurst("")
 	// The plan's job is never run.
 	for endMS := f.nowMS + 600; f.nowMS < endMS; f.nowMS += stepMS {
 		f.deliverEvents(1)
@@ -138,4 +144,41 @@ func TestUnrelatedDebtsDoNotWaitForALargeBurst(t *testing.T) {
 		}
 	}
 	t.Errorf("the unrelated cycle was not planned within 600 ms; status={%v}", f.finder.GetStatus())
+}
+
+func TestImportKeepsItsShareOfTheCyclesUntilItHasDrained(t *testing.T) {
+	f := newWindowFixture(t)
+	// The job of the first burst is never run, so the second one is searched debt by debt. No cycle finishes.
+	for burst, durationMS := range []int64{2_000, 40_000} {
+		f.postLargeBurst(fmt.Sprint(burst, "-"))
+		for endMS := f.nowMS + durationMS; f.nowMS < endMS; f.nowMS += stepMS {
+			f.deliverEvents(1)
+			f.finder.Plan(f.nowMS)
+		}
+	}
+	if count, expected := f.finder.GetStatus().InFlightCycleCount, uint64(f.config.MaxInFlight/4); count != expected {
+		t.Errorf("in_flight_cycle_count=%d after 40 s of an import, expected %d", count, expected)
+	}
+}
+
+// Every cycle has 9 hops, so each search reads most of the graph.
+func TestCostlySearchesAreSpreadOverSteps(t *testing.T) {
+	const layerCount, layerSize = 9, 100
+	f := finder.NewWithAccounts(newConfig(), layerCount*layerSize)
+	for debtor := range int32(layerCount * layerSize) {
+		for creditor := (debtor + 1) % layerCount; creditor < layerCount*layerSize; creditor += layerCount {
+			f.AddSearchedDebt(debtor, creditor, 10, 10)
+		}
+		f.QueueDeferredSearch(debtor, (debtor+1)%layerCount)
+	}
+	totalCount := 0
+	for scanCount, queuedCount := 0, 1; queuedCount > 0; totalCount += scanCount {
+		if scanCount, queuedCount = f.RunDeferredSearches(); scanCount > 2*finder.MaxStepScanCount {
+			t.Fatalf("one step has scan_count=%d, expected at most %d", scanCount, 2*finder.MaxStepScanCount)
+		}
+	}
+	// A search that is lost would lower the total.
+	if minCount := layerCount * layerSize * 5 * layerSize * layerSize; totalCount < minCount {
+		t.Errorf("all searches have scan_count=%d, expected at least %d", totalCount, minCount)
+	}
 }

@@ -30,8 +30,9 @@ const (
 	snapshotShareDivisor = 5
 	// An arc of a pass costs as much as passScanCost arcs of a search, which reads no ledgers.
 	passScanCost = 3
-	// A step gets its work once more for every stepMS since the last one, up to maxStepFactor times.
-	stepMS, maxStepFactor = 15, 16
+	// A step gets its work once more for every stepMS since the last one, up to maxStepFactor times. An import's sweep
+	// lasts for seconds, and would make each step that long for the other debts.
+	stepMS, maxStepFactor, maxImportStepFactor = 15, 16, 3
 	// costDecayCount intervals without a sweep bring the expected ratio most of the way back to firstCostRatio.
 	costDecayCount = 64
 )
@@ -50,8 +51,9 @@ type sweepState struct {
 	// meanHubScanCount is a moving average of what one of them scans at hubs or enumerates, which a sweep saves.
 	meanHubScanCount int
 
-	// isRunning is true from the snapshot on. items is then empty until current is prepared.
+	// isRunning is true from the snapshot on. items is then empty until current, with its changeCount changes, is prepared.
 	isRunning   bool
+	changeCount int
 	items       []sweepItem
 	steppedAtMS int64
 	// preparationScanCount and scanCount are the work of the running sweep, and costRatio their expected ratio.
@@ -149,6 +151,7 @@ func (f *Finder) chooseSweep() *Job {
 		f.deferChanges(sampleCount)
 	}
 	state.changes, state.current.Changes, state.isRequired = state.current.Changes[:0], state.changes, false
+	state.changeCount = len(state.current.Changes)
 	snapshot := &state.current.Snapshot
 	f.graph.StartSnapshot(snapshot)
 	f.runTasks(pairgraph.SnapshotPartCount, preparationScanCount/snapshotShareDivisor, func(w *worker, index int) {
@@ -201,6 +204,9 @@ func (f *Finder) continueSweep() {
 		step := &sweepStep{items: state.items}
 		// When other work makes the steps long, the sweep gets more workers and keeps its share of the time.
 		factor := int(min(1+(f.nowMS-state.steppedAtMS)/stepMS, maxStepFactor))
+		if f.schedule.isImporting {
+			factor = min(factor, maxImportStepFactor)
+		}
 		expectedScanCount := max(int((state.costRatio-1)*float64(state.preparationScanCount)), state.scanCount/2)
 		workerCount := 1 + min(factor, 2)*expectedScanCount/(sweepStepCount*f.minWorkerScanCount)
 		workers := f.workers[:min(len(f.workers), workerCount)]

@@ -16,6 +16,9 @@ const (
 	// so that one large debt does not delay the others.
 	maxTaskRoundCount = 32
 	maxTaskScanCount  = 300_000
+	// A step gets its searches by their mean cost so far, which an import can exceed a hundredfold. So a worker that has
+	// spent maxStepScanCount on those with a scan limit, or on those without, leaves the rest of them to a later step.
+	maxStepScanCount = 4 * stepScanCount
 	// A worker finds one cycle for each of up to maxRoundSize tasks, and commits them together. That
 	// overlaps their cache misses. In a small
 	// graph the cycles would share debts, so a round has one task for every debtsPerTask debts.
@@ -36,6 +39,8 @@ type task struct {
 	// outcome is graph.OutcomeFound if the search stopped although more cycles may exist.
 	outcome    graph.Outcome
 	isDeferred bool
+	// isSkipped tells that the step has had no time for the search.
+	isSkipped bool
 	// isLong tells that a search has ended beyond firstScanLimit. It counts as deferred in the estimates for sweeps.
 	isLong bool
 	// share is the capacity that its cycles may use.
@@ -80,6 +85,8 @@ type worker struct {
 	prefetcher compact.Prefetcher
 	running    []runningTask
 	commits    workerCommits
+	// scanCounts is the work of this step, by task.getClass.
+	scanCounts [2]int
 	// pairs is scratch memory.
 	pairs []pairgraph.Pair
 	// paths is the memory of the tasks' paths in one step.
@@ -127,8 +134,8 @@ func runOnEach(workers []*worker, run func(*worker)) {
 }
 
 func (w *worker) runBatch(batch *taskBatch) {
-	w.paths = w.paths[:0]
-	for w.takeTasks(batch, batch.roundSize); len(w.running) > 0; w.takeTasks(batch, batch.roundSize-len(w.running)) {
+	w.paths, w.scanCounts = w.paths[:0], [2]int{}
+	for w.takeTasks(batch); len(w.running) > 0; w.takeTasks(batch) {
 		routedCount := 0
 		for index := range w.running {
 			if w.findRoute(&w.running[index]) {
@@ -142,21 +149,34 @@ func (w *worker) runBatch(batch *taskBatch) {
 	}
 }
 
-// takeTasks adds up to count tasks to the worker's round.
-func (w *worker) takeTasks(batch *taskBatch, count int) {
-	if count <= 0 {
-		return
-	}
-	if taken := int(batch.takenCount.Load()); taken < len(batch.tasks) && batch.tasks[taken].isDeferred {
-		// Each of these is long, so they are spread over the workers.
-		count = min(count, 1)
-	}
-	start := min(int(batch.takenCount.Add(int64(count)))-count, len(batch.tasks))
-	for index := start; index < min(start+count, len(batch.tasks)); index++ {
-		w.running = append(w.running, runningTask{task: &batch.tasks[index], ledgers: w.finder.usableLedgers})
-		w.finder.graph.PrefetchSearch(&w.prefetcher, batch.tasks[index].Pair)
+// takeTasks fills the worker's round, which stays empty only if no task is left.
+func (w *worker) takeTasks(batch *taskBatch) {
+	for count := batch.roundSize - len(w.running); count > 0; {
+		takenCount := count
+		if taken := int(batch.takenCount.Load()); taken < len(batch.tasks) && batch.tasks[taken].isDeferred {
+			// Each of these is long, so they are spread over the workers.
+			takenCount = 1
+		}
+		start := min(int(batch.takenCount.Add(int64(takenCount)))-takenCount, len(batch.tasks))
+		for index := start; index < min(start+takenCount, len(batch.tasks)); index++ {
+			next := &batch.tasks[index]
+			class, _ := next.getClass()
+			if next.isSkipped = w.scanCounts[class] >= maxStepScanCount; !next.isSkipped {
+				w.running = append(w.running, runningTask{task: next, ledgers: w.finder.usableLedgers})
+				w.finder.graph.PrefetchSearch(&w.prefetcher, next.Pair)
+			}
+		}
+		if len(w.running) > 0 || start == len(batch.tasks) {
+			break
+		}
 	}
 	w.prefetcher.Flush()
+}
+
+func (w *worker) addScanCount(current *task, scanCount int) {
+	class, _ := current.getClass()
+	current.scanCount += scanCount
+	w.scanCounts[class] += scanCount
 }
 
 // findRoute sets the path of the shortest cycle of a task, in one currency after another.
@@ -194,7 +214,7 @@ func (w *worker) findRoute(current *runningTask) bool {
 		}
 		outcome := w.searcher.FindCycle(query)
 		current.hubScanCount += w.searcher.TakeHubScanCount()
-		current.scanCount += w.searcher.ScanCount
+		w.addScanCount(current.task, w.searcher.ScanCount)
 		current.isLong = current.isLong || outcome != graph.OutcomeLimited && w.searcher.ScanCount > firstScanLimit
 		switch outcome {
 		case graph.OutcomeFound:
@@ -243,7 +263,7 @@ func (w *worker) prepareRoutes(tasks []runningTask) {
 	f := w.finder
 	for index := range tasks {
 		route := &tasks[index].route
-		tasks[index].scanCount += legScanCount * int(route.HopCount)
+		w.addScanCount(tasks[index].task, legScanCount*int(route.HopCount))
 		w.prefetchPath(&route.Path)
 	}
 	w.prefetcher.Flush()

@@ -16,6 +16,7 @@
 - [`explain` gave false shortfalls and causes](false-explanations.md)
 - [One cut link from the finder stopped netting on a ledger](finder-link.md)
 - [A finder without any shard kept another from netting](finder-without-any-shard.md)
+- [A large import delayed unrelated cycles](import-delays-unrelated-cycles.md) (known issue)
 - [`net` cleared 180% of its exact bound](net-bound-below-plan.md)
 - [`net` lost its largest-first order for restricted funds](net-restricted-order.md)
 - [Finders that restarted without shard 1 netted nothing](no-finder-without-shard-1.md)
