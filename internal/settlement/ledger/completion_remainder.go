@@ -24,6 +24,8 @@ const (
 	// idRestoredDebt and idCompletedDebt are kinds of used ID. Their values are stored.
 	idRestoredDebt  = 'L'
 	idCompletedDebt = 'K'
+	// idRepeatedPost is that of a restored debt's repeated post, whose amount is the Digest.
+	idRepeatedPost = 'P'
 	// verdictHasRemainder is that of an idCompletedDebt whose remainder is posted.
 	verdictHasRemainder = 1
 	// verdictIsTracked is that of a remainder, or of a debt that a lost leg pays in part. Digest is its current amount.
@@ -52,17 +54,36 @@ func getRestoredDebtKey(post *wire.Post) machine.IDKey {
 	return machine.NewIDKey(idRestoredDebt, post.Debtor, post.ID+"\x00"+post.Creditor)
 }
 
+func getRepeatedPostKey(post *wire.Post) machine.IDKey {
+	return machine.NewIDKey(idRepeatedPost, post.Debtor, post.ID)
+}
+
 // postRemainder returns repeated, the result of a post whose ID is used, unless that is a conflict with a restored debt.
 // Such a debt has only the part that lost legs have paid, and may have closed, so the rest becomes a debt of its own.
 func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatewayRejection *pb.Error) *pb.LedgerResult {
-	if repeated.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT || l.version < machine.VersionLegCompletion {
+	isConflict := repeated.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+	if hasAcceptedLoss := l.awaitsCompletion || l.completionEndedAtMS != 0; !isConflict && !hasAcceptedLoss || l.version < machine.VersionLegCompletion {
 		return repeated
 	}
 	record, isRestored := l.history.GetID(getRestoredDebtKey(post))
 	if !isRestored {
 		return repeated
 	}
-	if post.Amount <= int64(record.Digest) {
+	if first, isRepeated := l.history.GetID(getRepeatedPostKey(post)); isRepeated && int64(first.Digest) != post.Amount {
+		return rejectConflict(l.config.ID, post.Debtor, post.ID)
+	}
+	result := repeated
+	if isConflict {
+		result = l.repeatRestoredPost(post, int64(record.Digest), gatewayRejection)
+	}
+	if result.Error == nil && gatewayRejection == nil && l.version >= machine.VersionWaitingLegs {
+		l.history.PutID(getRepeatedPostKey(post), machine.IDRecord{Digest: uint64(post.Amount)})
+	}
+	return result
+}
+
+func (l *Ledger) repeatRestoredPost(post *wire.Post, restoredAmount int64, gatewayRejection *pb.Error) *pb.LedgerResult {
+	if post.Amount <= restoredAmount {
 		if l.version >= machine.VersionWaitingLegs && gatewayRejection == nil && l.loadDebtTerms(post.Debtor, post.ID) == nil {
 			l.storeDebtTerms(post.Debtor, post.ID, post.Attributes)
 		}
@@ -70,8 +91,8 @@ func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatew
 		return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 	}
 	remainder := post.BuildMessage()
-	remainder.Id, remainder.Amount = appendIDSuffix(post.ID, remainderSuffix), post.Amount-int64(record.Digest)
-	return l.openRemainder(post.ID, int64(record.Digest), remainder,
+	remainder.Id, remainder.Amount = appendIDSuffix(post.ID, remainderSuffix), post.Amount-restoredAmount
+	return l.openRemainder(post.ID, restoredAmount, remainder,
 		func(write *preparedWrite) *pb.LedgerResult { return l.postObligation(write, gatewayRejection) })
 }
 

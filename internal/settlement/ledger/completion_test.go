@@ -178,7 +178,6 @@ func TestRepeatedPostOfARestoredDebtOpensItsUnpaidPart(t *testing.T) {
 					t.Fatalf("amount=%d has result={%v} and check={%v}, expected duplicate=%t", amount, result, checked.PostResults[0], isDuplicate)
 				}
 			}
-			expectPost(60, true)
 			expectPost(100, false)
 			expectPost(100, true)
 			if debt := f.getObligation("alice", testCase.remainderID); debt.Amount != 40 || debt.Reference != "invoice" {
@@ -272,6 +271,26 @@ func TestAbandonedLegDoesNotPayItsDebtASecondTime(t *testing.T) {
 	f.acceptLoss(firstTimeoutMS + 1)
 	f.expectCompletion(command, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION, false)
 	f.expectFunds("bob", 30, 0, 0)
+}
+
+func TestRestoredDebtTakesOnlyOneRepeatedPost(t *testing.T) {
+	t.Parallel()
+	for firstAmount, otherAmount := range map[int64]int64{60: 100, 100: 60} {
+		f := newFundedFixture(t)
+		f.acceptLoss(firstTimeoutMS)
+		f.requireAccepted(buildRestoreDebt("alice", "lost", "bob", 60))
+		post := &pb.PostCommand{Debtor: "alice", Id: "lost", Creditor: "bob", Amount: firstAmount}
+		if result := f.requireAccepted(post); result.Duplicate != (firstAmount == 60) {
+			t.Errorf("amount=%d has result={%v}, expected a duplicate only for the restored amount", firstAmount, result)
+		}
+		f.requireAccepted(post)
+		post.Amount = otherAmount
+		checked := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: &pb.PostsQuery{Posts: []*pb.PostCommand{post}}}})
+		if code := checked.PostResults[0].Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+			t.Errorf("the check of amount=%d has code=%s, expected ID_CONFLICT", otherAmount, code)
+		}
+		f.expectCode(post, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+	}
 }
 
 // Dave has paid carol, who has paid alice, whose leg of 160 has paid bob.

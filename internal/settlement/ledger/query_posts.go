@@ -81,14 +81,15 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 				answer.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, "the post would await a second operator on ledger=%d", ledgerID)
 			}
 		}
-		return acceptRestoredPosts(history, query.Posts, result.PostResults)
+		return acceptRestoredPosts(history, ledgerID, query.Posts, result.PostResults)
 	}
 }
 
 // acceptRestoredPosts replaces each of results that is a conflict with a restored debt; see postRemainder.
-func acceptRestoredPosts(history machine.HistoryReader, posts []*pb.PostCommand, results []*pb.LedgerResult) error {
+func acceptRestoredPosts(history machine.HistoryReader, ledgerID uint32, posts []*pb.PostCommand, results []*pb.LedgerResult) error {
 	for index, message := range posts {
-		if results[index].Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+		isConflict := results[index].Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+		if !isConflict && !results[index].Duplicate {
 			continue
 		}
 		post := wire.ConvertPost(message)
@@ -96,7 +97,15 @@ func acceptRestoredPosts(history machine.HistoryReader, posts []*pb.PostCommand,
 		if err != nil {
 			return err
 		}
-		if isRestored {
+		if !isRestored {
+			continue
+		}
+		switch first, isRepeated, err := history.GetID(getRepeatedPostKey(&post)); {
+		case err != nil:
+			return err
+		case isRepeated && int64(first.Digest) != post.Amount:
+			results[index] = rejectConflict(ledgerID, post.Debtor, post.ID)
+		case isConflict:
 			results[index] = &pb.LedgerResult{Duplicate: post.Amount <= int64(record.Digest)}
 		}
 	}

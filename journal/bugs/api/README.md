@@ -44,6 +44,7 @@
 - [A gateway on a slow link never became ready](slow-link-gateway-never-ready.md)
 - [A slow link stopped a gateway's writes](slow-link-stops-writes.md) (known issue)
 - [Stalled write streams blocked the other calls of their connection](stalled-streams-block-connection.md)
+- [After an outage, a past period's statement was refused as invalid](statement-after-an-outage.md)
 - [A batch of over 2,097,152 events was streamed for ever](stream-offset.md)
 - [Watches and agents stayed on a gateway that could not reach their ledger](streams-stay-on-cut-off-gateway.md)
 - [The SDK reported an applied write as rejected](uncertain-write-reported-as-rejected.md)

@@ -53,6 +53,7 @@
 - [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [A restored ledger with a waiting leg could neither be funded nor resumed](restore-while-a-leg-waits.md)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
+- [A restored debt's ID took posts of two amounts](restored-debt-takes-two-posts.md)
 - [The runbook ended with a member that had paid without being paid](runbook-left-cycles-split.md)
 - [A restored cluster got no loss report for its own backup](second-loss-report.md)
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxPeriodWait is how far ahead of the ledger's clock a period may end. It
-	// covers the skew between that clock and the client's.
+	// maxPeriodWait is how far ahead of the ledger's and the gateway's clocks a period may end. It
+	// covers the skew between those and the client's.
 	maxPeriodWait = 5 * time.Second
 	// clockPollInterval separates the reads of a ledger whose next entry will end the period.
 	clockPollInterval = 20 * time.Millisecond
@@ -86,7 +86,8 @@ func readEndedPeriod(
 		if query.UntilMs == 0 {
 			query.UntilMs = max(query.FromMs, result.TimeMs+1)
 		}
-		remainingMS := query.UntilMs - result.TimeMs
+		// Just after an outage, the ledger still has the time of its last entry.
+		remainingMS := query.UntilMs - max(result.TimeMs, time.Now().UnixMilli())
 		if remainingMS > maxPeriodWait.Milliseconds() {
 			return nil, pb.NewError(apierror.InvalidArgument,
 				"the period has not ended: it reaches %s, and the clock of %s reads %s; "+

@@ -28,6 +28,8 @@ type expiringLedger struct {
 	horizonMS, nextHorizonMS int64
 	// unknownID is an obligation that no query returns, although its entry is retained.
 	unknownID string
+	// staleAnswerCount queries get the time of an entry from long before the period's end, as after an outage.
+	staleAnswerCount int
 }
 
 func (l *expiringLedger) NewStream(
@@ -37,6 +39,10 @@ func (l *expiringLedger) NewStream(
 }
 
 func (l *expiringLedger) answerQuery(query *pb.LedgerQuery) *pb.LedgerQueryResult {
+	if l.staleAnswerCount > 0 {
+		l.staleAnswerCount--
+		return &pb.LedgerQueryResult{Error: pb.NewError(apierror.Unavailable, "the period has not ended"), TimeMs: -60_000}
+	}
 	if query.GetObligationKeys() != nil {
 		l.horizonMS = l.nextHorizonMS
 	}
@@ -109,6 +115,7 @@ func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
 	}{
 		"first entry expires": {expiringLedger{horizonMS: 1, nextHorizonMS: 2}, []string{"b"}},
 		"whole page expires":  {expiringLedger{horizonMS: 1, nextHorizonMS: 3}, []string{"c", "d"}},
+		"ledger was stopped":  {expiringLedger{horizonMS: 1, nextHorizonMS: 1, staleAnswerCount: 2}, []string{"a", "b"}},
 		"entry is retained":   {expiringLedger{horizonMS: 1, nextHorizonMS: 1, unknownID: "b"}, []string{"a", ""}},
 	} {
 		response, err := readStatement(&testCase.ledger, 0, "")
