@@ -18,6 +18,8 @@ const (
 	// the memory in use. Beside other programs, which may use most of a machine, it follows the node's own size instead.
 	baseReserveBytes                   = 256 << 20
 	usedBytesDivisor, ownReserveFactor = 3, 8
+	// The base is at most 1/smallSystemDivisor of the memory, so that a small container is not always short.
+	smallSystemDivisor = 8
 	// A shortage ends at 1/hysteresisDivisor of the reserve above it, or once that share of the records has left.
 	hysteresisDivisor = 16
 	// recordBytes is about the least that an obligation or an account takes in a replica or a finder.
@@ -84,7 +86,8 @@ func (m *MemoryMonitor) takeSample() (excessBytes int64, err error) {
 		return 0, err
 	}
 	ownBytes := m.GetResidentBytes()
-	reserveBytes := baseReserveBytes + min(system.UsedBytes/usedBytesDivisor, ownReserveFactor*ownBytes)
+	baseBytes := min(baseReserveBytes, (system.UsedBytes+system.AvailableBytes)/smallSystemDivisor)
+	reserveBytes := baseBytes + min(system.UsedBytes/usedBytesDivisor, ownReserveFactor*ownBytes)
 	// Other nodes stop the writes only at half of the reserve. They would otherwise keep a ledger from reusing its free slots.
 	requiredBytes := reserveBytes / 2
 	if m.GetStateSize != nil {
@@ -96,10 +99,10 @@ func (m *MemoryMonitor) takeSample() (excessBytes int64, err error) {
 			requiredBytes = reserveBytes
 		}
 		// The reserve grows with what is taken.
-		freeBytes := system.AvailableBytes + reusableBytes - baseReserveBytes
+		freeBytes := system.AvailableBytes + reusableBytes - baseBytes
 		spareBytes := max((freeBytes*usedBytesDivisor-system.UsedBytes)/(usedBytesDivisor+1), (freeBytes-ownReserveFactor*ownBytes)/(ownReserveFactor+1))
 		m.Reporter.updateReport(func(report *pb.ShortageReport) {
-			report.SpareMemoryBytes = new(roundBytes(spareBytes))
+			report.SpareMemoryBytes = new(roundBytes(max(spareBytes, reusableBytes)))
 			report.DeferredMemoryBytes, report.DeferredFinderBytes = roundBytes(size.DeferredBytes), roundBytes(size.DeferredCount*recordBytes)
 		})
 	}

@@ -52,6 +52,18 @@ func TestShortageFollowsAvailableAndReusableMemory(t *testing.T) {
 	}
 }
 
+func TestIdleNodeInASmallContainerIsNotShort(t *testing.T) {
+	t.Parallel()
+	monitor := &MemoryMonitor{
+		Reporter: NewReporter(slog.New(slog.DiscardHandler)), GetResidentBytes: func() int64 { return 60 << 20 },
+		Root:         fstest.MapFS{"proc/meminfo": {Data: []byte("MemTotal: 262144 kB\nMemAvailable: 200000 kB\n")}},
+		GetStateSize: func() StateSize { return StateSize{} },
+	}
+	if _, err := monitor.takeSample(); err != nil || monitor.isShort {
+		t.Errorf("is_short=%t and error=%v, expected neither", monitor.isShort, err)
+	}
+}
+
 var (
 	firstReplica  = config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
 	secondReplica = config.NodeID{Role: config.RoleLedger, Group: 2, Member: 1}

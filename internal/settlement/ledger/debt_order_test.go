@@ -84,7 +84,7 @@ func TestValueDateReleasesUrgentDebtsFirst(t *testing.T) {
 
 func TestUpgradeRanksTheUrgentDebtsThatAreDeferred(t *testing.T) {
 	t.Parallel()
-	const valueDate, routineCount = presentDate + 1, 20_000
+	const valueDate, routineCount = presentDate + 1, 30_000
 	// The upgrade comes long before the release, just before it, or during it.
 	for _, leadMS := range []int64{60_000, 1, -100} {
 		f := newFundedFixtureInVersion(t, machine.VersionUrgentFirst-1)
@@ -94,7 +94,7 @@ func TestUpgradeRanksTheUrgentDebtsThatAreDeferred(t *testing.T) {
 		post := func(id string, date uint32, isUrgent bool) {
 			f.requireAccepted(&pb.PostCommand{Debtor: "carol", Id: id, Creditor: "bob", Amount: 10, ValueDate: date, Urgent: isUrgent})
 		}
-		f.postDated(routineCount/2, valueDate)
+		f.postDated(routineCount/6, valueDate)
 		post("invoice", valueDate, false)
 		var posts []any
 		for index := range routineCount {
@@ -116,8 +116,8 @@ func TestUpgradeRanksTheUrgentDebtsThatAreDeferred(t *testing.T) {
 		for id, expected := range map[string]int64{"margin": 10, "second margin": 10, "invoice": 0, "later margin": 0} {
 			f.expectSettled("carol", id, expected)
 		}
-		if count := f.ledger.GetStatus().OpenObligationCount; count != routineCount*3/2+4 {
-			t.Errorf("lead_ms=%d leaves open_obligation_count=%d, expected %d", leadMS, count, routineCount*3/2+4)
+		if count := f.ledger.GetStatus().OpenObligationCount; count != routineCount*7/6+4 {
+			t.Errorf("lead_ms=%d leaves open_obligation_count=%d, expected %d", leadMS, count, routineCount*7/6+4)
 		}
 	}
 }
