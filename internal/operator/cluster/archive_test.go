@@ -112,6 +112,31 @@ func acceptEveryLoss(t *testing.T, started *clustertest.Cluster) {
 	}
 }
 
+func TestRebuildAtDifferentSpeedsReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	release := destroyNodes(t, started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs[1:] {
+		started.InjectFault(fault.Fault{Action: fault.ActionDiskSlow, Target: id.String(), ValueMS: 200})
+	}
+	release()
+	clustertest.WaitUntil(t, func() error {
+		reason := getNodeStatus(t, started.Access, firstLedgerIDs[0]).GetNotReadyReason()
+		if strings.Contains(reason, "has lost data") {
+			t.Fatalf("%s has not_ready_reason=%q, expected no loss", firstLedgerIDs[0], reason)
+		}
+		for _, id := range firstLedgerIDs {
+			if getNodeStatus(t, started.Access, id).GetLeader() {
+				return nil
+			}
+		}
+		return errors.New("the ledger has no leader")
+	})
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
 func TestEveryGroupIsRebuiltWhileTheArchiveAndTheGatewayRun(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")

@@ -70,6 +70,8 @@ type Node struct {
 	// archive is nil if the group has no log archive. coreMutex guards it.
 	archive *archiveLink
 	rebuild rebuildState
+	// peerRebuildingAt is the last monotonic time at which a peer was loading the archive's copy. coreMutex guards it.
+	peerRebuildingAt time.Duration
 	// coreMutex guards hintSubscriptions.
 	hintSubscriptions []*hintSubscription
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	// archiveStartTimeout bounds the first wait of a rebooted group for its archive, from the start of the replica. The
 	// survey then reports any loss that it finds without the archive.
 	archiveStartTimeout = 10 * time.Second
+	// peerRebuildTimeout bounds the time in which a peer that has loaded the copy restarts, or one has yet to request it.
+	peerRebuildTimeout = 10 * time.Second
 )
 
 // ErrRebuilt stops a replica that has replaced its data with the log archive's copy. The caller starts it again, with
@@ -69,10 +72,26 @@ func convertRebuildObstacle(obstacle error) error {
 func (n *Node) addRebuildStatus(replicaStatus *pb.MemberStatus) {
 	_, isReplaceable := n.core.GetReplaceableLog()
 	switch obstacle := n.getRebuildObstacle(); {
-	case errors.Is(obstacle, errRebuilding) && isReplaceable:
+	case errors.Is(obstacle, errRebuilding) && isReplaceable, replicaStatus.DataLoss != "" && n.awaitsRebuildOfPeers():
 		replicaStatus.DataLoss, replicaStatus.AwaitedWrites, replicaStatus.IsRebuilding = "", nil, true
 	case obstacle != nil && !errors.Is(obstacle, errRebuilding) && replicaStatus.DataLoss != "":
 		replicaStatus.DataLoss += "; " + obstacle.Error()
+	}
+}
+
+// awaitsRebuildOfPeers reports whether the replica has a proven copy that a peer is loading too. The caller holds coreMutex.
+func (n *Node) awaitsRebuildOfPeers() bool {
+	return n.core.HasProvenCopy() && time.Since(n.startedAt)-n.peerRebuildingAt < peerRebuildTimeout
+}
+
+// observeRebuildOfPeers counts only a peer with a shorter log, because one with the copy may itself await this replica.
+func (n *Node) observeRebuildOfPeers() {
+	n.coreMutex.Lock()
+	hasProvenCopy, own := n.core.HasProvenCopy(), n.core.GetStatus(n.readClocks())
+	n.coreMutex.Unlock()
+	isLoading := func(peer *pb.MemberStatus) bool { return peer.GetIsRebuilding() && peer.LastIndex < own.LastIndex }
+	if hasProvenCopy && own.DataLoss != "" && slices.ContainsFunc(n.fetchPeerStatuses(), isLoading) {
+		n.driveCore(func(now core.Instant) { n.peerRebuildingAt = now.Monotonic })
 	}
 }
 
@@ -91,6 +110,7 @@ func (n *Node) setRebuildState(state rebuildState) {
 // runRebuild asks the archive for a copy whenever the survey shows a loss, until the replica has caught up.
 func (n *Node) runRebuild() {
 	for interval := lossPollInterval; !n.isCaughtUp.Load() && wait.SleepUnlessDone(n.ctx, interval); {
+		n.observeRebuildOfPeers()
 		last, isNeeded := n.getArchiveQuery()
 		if interval = lossPollInterval; !isNeeded {
 			n.setRebuildState(rebuildState{})

@@ -98,8 +98,8 @@ func (c *Core) GetUnprovenCopy() *pb.ArchiveCopyPart_Header {
 	return nil
 }
 
-// hasProvenCopy reports whether the log is still a proven copy, and has every known commit.
-func (c *Core) hasProvenCopy() bool { return c.hasUnchangedCopy() && c.hasCurrentArchiveCopy() }
+// HasProvenCopy reports whether the log is still a proven copy, and has every known commit.
+func (c *Core) HasProvenCopy() bool { return c.hasUnchangedCopy() && c.hasCurrentArchiveCopy() }
 
 // dependsOnProvenCopy reports whether only proven copies, among the surveyed logs, have the last known commit. If every
 // replica has answered, the majority that held that commit has therefore lost it.

@@ -71,7 +71,9 @@ func (c *Core) passesFence(message *raftpb.Message) bool {
 	}
 	switch message.GetType() {
 	case raftpb.MsgTimeoutNow:
-		return false
+		if c.getFencedAppliedTimeMS() == 0 {
+			return false
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !(logPosition{term: message.GetLogTerm(), index: message.GetIndex()}).coversLog(c.fence.requiredLog) {
 			return false
@@ -199,15 +201,16 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
 			HasRecordedLog:  asker.isRecordCovered,
 			HasUnprovenCopy: c.hasUnprovenCopy(),
-			HasProvenCopy:   c.hasProvenCopy(),
+			HasProvenCopy:   c.HasProvenCopy(),
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			Candidacy:       c.describeCandidacy(),
 			ComparedIndex:   comparedIndex,
 			ComparedTermId:  c.findTermID(comparedIndex),
 
-			PredecessorTerm:  c.getPredecessorBound().term,
-			PredecessorIndex: c.getPredecessorBound().index,
+			FencedAppliedTimeMs: c.getFencedAppliedTimeMS(),
+			PredecessorTerm:     c.getPredecessorBound().term,
+			PredecessorIndex:    c.getPredecessorBound().index,
 		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {

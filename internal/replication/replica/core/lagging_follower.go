@@ -17,7 +17,7 @@ const maxPeerLag = time.Second
 
 // peerBacklog is what a member knows of a peer's Applier.
 type peerBacklog struct {
-	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
+	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced and could not lead.
 	appliedTimeMS int64
 	// lag is the time by which it trailed this member then.
 	lag time.Duration
@@ -26,12 +26,21 @@ type peerBacklog struct {
 }
 
 func (c *Core) observePeerBacklog(sender *peer, answer *pb.MemberReport) {
-	sender.appliedTimeMS, sender.lag = 0, 0
+	sender.appliedTimeMS, sender.lag = answer.GetFencedAppliedTimeMs(), 0
 	if answer.GetIsFenced() {
 		return
 	}
 	sender.appliedTimeMS = answer.GetCommittedTimeMs()
 	sender.lag = time.Duration(c.applied.TimeMS-sender.appliedTimeMS)*time.Millisecond - c.getCommitDelay()
+}
+
+// getFencedAppliedTimeMS returns pb.MemberReport.FencedAppliedTimeMs. Such a member may await a new entry, which a
+// leader with a backlog cannot propose.
+func (c *Core) getFencedAppliedTimeMS() int64 {
+	if !c.IsFenced() || !c.fenceAllowsCampaign() || !c.AcceptsTerm(c.applied.Term) || c.applied.Term != c.hardState.GetTerm() {
+		return 0
+	}
+	return c.applied.TimeMS
 }
 
 // compareLag orders two peers from the one that lags less. Those within maxPeerLag are equal.

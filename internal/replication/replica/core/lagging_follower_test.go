@@ -86,3 +86,20 @@ func TestStallOfTheOnlyFollowerLeavesTheLeadershipWithoutABacklog(t *testing.T) 
 		t.Errorf("term=%d and is_leading=%t after the stall, expected the leadership of term=%d", actual, isLeading, term)
 	}
 }
+
+// The restarted follower stays fenced until an entry is proposed, and the lagging leader can propose none.
+func TestLaggingLeaderPassesTheLeadershipToARestartedFollower(t *testing.T) {
+	g := startRecordingGroup(t)
+	leader, followers := g.getRoles()
+	slow, restarted := followers[0], followers[1]
+	slow.applyBytesPerStep = loadBytesPerStep / 10
+	g.offerLoad(leader, 5*time.Second)
+	g.crashMember(restarted)
+	g.offerLoad(leader, 5*testBatchWindow)
+	g.crashMember(leader)
+	restarted = g.startMember(restarted.getID(), restarted.disk)
+	g.runFor(3 * time.Second)
+	if !restarted.core.leadership.isReady || restarted.core.IsFenced() {
+		t.Errorf("status={%v} 3 s after the restart, expected an unfenced leader", restarted.core.GetStatus(g.getInstant()))
+	}
+}

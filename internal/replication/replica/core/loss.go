@@ -228,7 +228,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	logs[c.config.MemberID-1] = &pb.MemberReport{
 		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
 		Incarnation: c.fence.incarnation, IsFenced: c.IsFenced(), LogState: c.getLogState(), HasUnprovenCopy: c.hasUnprovenCopy(),
-		HasProvenCopy: c.hasProvenCopy(), PredecessorTerm: c.getPredecessorBound().term, PredecessorIndex: c.getPredecessorBound().index,
+		HasProvenCopy: c.HasProvenCopy(), PredecessorTerm: c.getPredecessorBound().term, PredecessorIndex: c.getPredecessorBound().index,
 	}
 	for _, other := range c.peers {
 		logs[other.id-1] = other.answer
