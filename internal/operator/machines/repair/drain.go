@@ -94,8 +94,13 @@ func (p *plan) getNextPhase(node config.Node, move *pb.NodeMove) pb.MovePhase {
 	return move.Phase
 }
 
+// checkStoppable does not require that the node itself is ready, because its machine may be the reason for the move.
+// A successor must have caught up, so that its replacement can still be withdrawn.
 func (p *plan) checkStoppable(id config.NodeID) error {
-	for _, node := range p.State.Cluster.ListNodes(id.Role, id.Group) {
+	if p.nodes[id] == nil || !p.isReady(id) && p.State.Replacements[id.String()] != nil {
+		return fmt.Errorf("%s is not ready", id)
+	}
+	for _, node := range p.listPeers(id) {
 		if !p.isReady(node.ID) {
 			return fmt.Errorf("%s is not ready", node.ID)
 		}

@@ -173,6 +173,16 @@ func TestMovePhases(t *testing.T) {
 			name: "unready peer", phase: copying, copiedPhase: copying, expectedPhase: copying,
 			change: func(o observation) { o.nodes[parseID("ledger-1-2")].NotReadyReason = "fenced" },
 		},
+		{
+			name: "slow node", phase: copying, copiedPhase: copying, expectedPhase: stopped,
+			change: func(o observation) { o.nodes[replica].NotReadyReason = "stalled or behind" },
+		},
+		{
+			name: "successor that is catching up", phase: copying, copiedPhase: copying, expectedPhase: copying,
+			change: func(o observation) {
+				o.nodes[replica].NotReadyReason, o.State.Replacements[replica.String()] = "fenced", &pb.Replacement{}
+			},
+		},
 		{name: "copy from before the stop", phase: stopped, copiedPhase: copying, expectedPhase: stopped},
 		{name: "final copy", phase: stopped, copiedPhase: stopped, expectedPhase: assigned},
 		{name: "dead peer", phase: stopped, copiedPhase: stopped, expectedPhase: abandoned, change: func(o observation) { o.killMachine("c1", 0) }},
