@@ -166,6 +166,27 @@ func TestRepairLeavesAReplicaThatItsGroupAwaits(t *testing.T) {
 	}
 }
 
+func TestSuccessorThatHasServedCatchesUpWithAnEmptyDiskAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "1", "4", "ledger_count=1")
+	started.KillMachine(started.GetHost("3"))
+	waitForMachine(t, started, "3", hasNoNodes)
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	depositOnFirstLedger(t, api, "first")
+	requireFileCount(t, started.GetMachinePath(started.GetHost("4"), "etc", "nodes", "*", "served"), 2)
+	hosts := started.ListHosts("1 2 4")
+	started.KillMachine(hosts...)
+	removeMemoryFiles(started.Config)
+	requireNoError(t, os.RemoveAll(started.GetMachinePath(started.GetHost("4"), "data")))
+	for _, host := range hosts {
+		requireNoError(t, started.StartMachine(host))
+	}
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}
+
 func TestReplacedLogArchiveContinuesTheBackup(t *testing.T) {
 	t.Parallel()
 	started, api := startDeployment(t, "1 2 3", "4", "5", "ledger_count=1")

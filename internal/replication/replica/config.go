@@ -79,6 +79,8 @@ type Hooks struct {
 	// OnApplyBacklog is called repeatedly while the member applies entries that have been due for
 	// minReportedApplyWait. It has the restrictions of OnElected.
 	OnApplyBacklog func()
+	// OnCaughtUp is called once the fence has lifted. It runs concurrently, like ReduceRecord, and may block.
+	OnCaughtUp func()
 	// OnSettings receives each revision of the group's settings that the member
 	// applies or restores, and must not modify it. An error stops the member.
 	OnSettings func(settings *pb.GroupSettings) error
@@ -149,6 +151,8 @@ type Config struct {
 	IsMachineShuttingDown func() bool
 	// Successors may be nil if no member is ever replaced.
 	Successors Successors
+	// HasServed is true if Hooks.OnCaughtUp has been called in an earlier run of the member's generation.
+	HasServed bool
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.
 	// The member keeps asking the silent ones.
 	QueryWitnesses func(ctx context.Context) (report *pb.WitnessReport, silent []Witness)

@@ -75,6 +75,9 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 	}
 	if !n.core.IsFenced() && !n.isCaughtUp.Swap(true) {
 		n.workers.Go(n.writeMarker)
+		if n.config.Hooks.OnCaughtUp != nil {
+			n.workers.Go(n.config.Hooks.OnCaughtUp)
+		}
 	}
 	return true
 }

@@ -49,7 +49,7 @@ func (n *Node) markUnservedSuccessor() bool {
 		return n.readMarker().IsUnservedSuccessor
 	}
 	isOwn := func(successor *pb.MemberSuccessor) bool { return successor.MemberId == n.config.MemberID }
-	if n.config.Permit != PermitNone || !slices.ContainsFunc(n.config.Successors.ListSuccessors(), isOwn) {
+	if n.config.Permit != PermitNone || n.config.HasServed || !slices.ContainsFunc(n.config.Successors.ListSuccessors(), isOwn) {
 		return false
 	}
 	n.replaceMarker(&pb.WitnessReport{IsUnservedSuccessor: true})

@@ -52,6 +52,7 @@ func (e *Environment) StartReplica(
 	}
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
 	replicaConfig.Migration, replicaConfig.IsMachineShuttingDown = migration, e.isMachineShuttingDown
+	replicaConfig.HasServed, replicaConfig.Hooks.OnCaughtUp = e.hasServed(), e.markServed
 	member, err := replica.Start(replicaConfig)
 	if err != nil {
 		return nil, err

@@ -1,15 +1,44 @@
 package node
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// servedFileName, beside the node's file, says that a successor has caught up. Without it, an empty data directory
+// would stand for a predecessor's commits that the node has never received.
+const servedFileName = "served"
+
+func (e *Environment) describeServedFile() (path, content string) {
+	return filepath.Join(filepath.Dir(e.options.ConfigFile), servedFileName),
+		fmt.Sprintf("cluster_id=%s node=%s generation=%d\n", e.Cluster.ID, e.ID, e.node.Generation)
+}
+
+func (e *Environment) hasServed() bool {
+	path, expected := e.describeServedFile()
+	actual, _ := os.ReadFile(path)
+	return string(actual) == expected
+}
+
+func (e *Environment) markServed() {
+	if e.node.Generation == 0 || e.hasServed() {
+		return
+	}
+	path, content := e.describeServedFile()
+	if err := atomicfile.Write(path, []byte(content)); err != nil {
+		e.Logger.Warn("cannot record that the successor has caught up", "path", path, "error", err)
+	}
+}
 
 // successorTracker implements replica.Successors. It gives the network the cluster file, in which the successors that
 // peers have reported replace their predecessors.

@@ -47,6 +47,7 @@
 - [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
+- [A rebuild without a loss advised `accept-loss`](rebuild-reports-lost-data.md)
 - [One rejected raise blocked a remainder permanently](rejected-raise-blocks-remainder.md)
 - [A day that was closed again had a negative balance](repeated-close-is-negative.md)
 - [A repeated cancellation overtook the writes that it had followed](repetition-overtakes-a-waiting-write.md) (known issue)

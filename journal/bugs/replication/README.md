@@ -24,6 +24,7 @@
 - [One disk from before an accepted loss fenced a healthy group](gap-before-accepted-loss.md)
 - [The handover skips an old member with network latency](handover-skips-lagging-member.md)
 - [A member with a hung disk was ready, and could block an election](hung-disk.md)
+- [A lagging leader kept its restarted peer fenced](lagging-leader-fenced-peer.md)
 - [A lagging watermark fenced a ledger that had lost nothing](lagging-watermark-fence.md)
 - [A group that restarted from genesis ignored late witnesses](late-witness-empty-group.md)
 - [A late witness was ignored after a start with slow clocks](late-witness-slow-clock.md)
