@@ -189,6 +189,8 @@ type Config struct {
 	IDRetention time.Duration
 	// SnapshotBytes is the growth of the log that triggers a snapshot.
 	SnapshotBytes int64
+	// ScrubPeriod is the sum of the pauses between the files of one pass over the stored history.
+	ScrubPeriod time.Duration
 	// FastHistory is that of storage.Options.
 	FastHistory bool
 	// ClockSkew is added to the median of the members' wall clocks.
@@ -219,6 +221,7 @@ func (c *Config) validateAndFillDefaults() error {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, defaultElectionTimeout)
 	c.Retention = cmp.Or(c.Retention, defaultRetention)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
+	c.ScrubPeriod = cmp.Or(c.ScrubPeriod, defaultScrubPeriod)
 	c.Successors = cmp.Or[Successors](c.Successors, noSuccessors{})
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

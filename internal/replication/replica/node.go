@@ -159,6 +159,7 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(n.runTasks)
 	n.workers.Go(n.runSnapshots)
 	n.workers.Go(n.maintainExtracts)
+	n.workers.Go(n.runScrub)
 	if n.records != nil {
 		n.workers.Go(n.removeAbandonedRecords)
 	}

@@ -45,11 +45,18 @@ func (n *Node) RemoveObsoleteQuarantine(expiry time.Time) error {
 
 // isGroupIntact reports whether every member has caught up with a leader, and the group has never lost a commit.
 func (n *Node) isGroupIntact() bool {
+	return n.checkEveryMember(func(status *pb.MemberStatus) bool { return isFollowingLeader(status) && len(status.AcceptedLosses) == 0 })
+}
+
+func isFollowingLeader(status *pb.MemberStatus) bool {
+	return status.GetLeaderId() != 0 && !status.Fenced && status.DataLoss == ""
+}
+
+// checkEveryMember reports whether this member runs, and isExpected accepts each status. That of a silent peer is nil.
+func (n *Node) checkEveryMember(isExpected func(*pb.MemberStatus) bool) bool {
 	statuses := n.fetchPeerStatuses()
 	statuses[n.config.MemberID-1] = n.GetStatus()
-	return n.ctx.Err() == nil && !slices.ContainsFunc(statuses, func(status *pb.MemberStatus) bool {
-		return status.GetLeaderId() == 0 || status.Fenced || status.DataLoss != "" || len(status.AcceptedLosses) > 0
-	})
+	return n.ctx.Err() == nil && !slices.ContainsFunc(statuses, func(status *pb.MemberStatus) bool { return !isExpected(status) })
 }
 
 // isLogArchived reports whether the log archive's copy is at least as complete as the member's log, in Raft's order.

@@ -32,4 +32,3 @@ and data from another cluster ID or without a mark of its origin.
 
 - Replicas that share a disk each count only their own state in the reserve.
 - A replica with room for its log but not for a snapshot restarts at each attempt, and is replaced only once the log has filled the disk.
-- Damage in cold history shows only when it is read.
