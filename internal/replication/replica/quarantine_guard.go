@@ -45,7 +45,9 @@ func (n *Node) RemoveObsoleteQuarantine(expiry time.Time) error {
 
 // isGroupIntact reports whether every member has caught up with a leader, and the group has never lost a commit.
 func (n *Node) isGroupIntact() bool {
-	return n.checkEveryMember(func(status *pb.MemberStatus) bool { return isFollowingLeader(status) && len(status.AcceptedLosses) == 0 })
+	return n.checkEveryMember(func(status *pb.MemberStatus) bool {
+		return isFollowingLeader(status) && len(status.AcceptedLosses) == 0
+	})
 }
 
 func isFollowingLeader(status *pb.MemberStatus) bool {
