@@ -66,6 +66,14 @@ func (l *Ledger) FetchStatus(ctx context.Context) (*pb.LedgerStatus, error) {
 	return result.Status, err
 }
 
+// QueryHistoryStartMS returns the time from which no event has expired, or 0 if the ledger's release does not report it.
+func (l *Ledger) QueryHistoryStartMS(ctx context.Context) (int64, *pb.Error) {
+	query := NewStatusQuery(afterAllRevocations)
+	query.GetStatus().WithHistoryStart = true
+	result, err := l.ExecuteQuery(ctx, query)
+	return result.HistoryStartMs, err
+}
+
 // probeStatus returns nil if the ledger does not answer within ProbeTimeout.
 func (l *Ledger) probeStatus(ctx context.Context, afterRevocationSequence uint64) *pb.LedgerStatus {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)

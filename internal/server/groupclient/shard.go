@@ -37,6 +37,12 @@ func (s *Shard) FetchStatus(ctx context.Context) (*pb.CoordinatorStatus, error) 
 	return result.Status, err
 }
 
+// QueryHistoryStartMS returns the time from which no outcome has expired.
+func (s *Shard) QueryHistoryStartMS(ctx context.Context) (int64, *pb.Error) {
+	result, err := s.ExecuteQuery(ctx, newShardStatusQuery())
+	return result.Status.GetHistoryStartMs(), err
+}
+
 func newShardStatusQuery() *pb.CoordinatorQuery {
 	return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
 }

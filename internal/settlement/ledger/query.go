@@ -65,6 +65,12 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 	switch kind := query.Kind.(type) {
 	case *pb.LedgerQuery_Status:
 		result.Status, result.Version = l.GetStatus(), uint32(l.version)
+		if kind.Status.GetWithHistoryStart() {
+			step = func(history machine.HistoryReader) error {
+				result.HistoryStartMs = history.GetHorizonMS()
+				return nil
+			}
+		}
 	case *pb.LedgerQuery_Accounts:
 		if len(kind.Accounts.CheckedParticipants) > 0 {
 			result.FirstQualifiedIdCursor = l.firstQualifiedIDCursor

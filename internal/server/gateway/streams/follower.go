@@ -210,7 +210,7 @@ func (f *ledgerFollower) readTip(ctx context.Context) (cursor uint64, _ error) {
 	f.hasStarted = true
 	if f.startsAtTip {
 		start := tip.progress
-		cursor, err := f.stream.start.findCursor(ctx, &f.feed.ledger.Group, start.cursor)
+		cursor, err := f.stream.start.findCursor(ctx, &f.feed.ledger.Group, f.feed.ledger.QueryHistoryStartMS, start.cursor)
 		if err != nil {
 			return 0, err
 		}

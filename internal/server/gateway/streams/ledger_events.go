@@ -28,7 +28,7 @@ func (s *Service) StreamLedgerEvents(
 		return err
 	}
 	start := s.getStartTime(request.StartAgeMs)
-	if err := start.replaceTip(ctx, &ledger.Group, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
+	if err := start.replaceTip(ctx, &ledger.Group, ledger.QueryHistoryStartMS, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -33,6 +33,9 @@ type startTime struct {
 	hasInjectedSkew bool
 }
 
+// historyStartQuery is the method QueryHistoryStartMS of a ledger or a shard.
+type historyStartQuery func(context.Context) (int64, *pb.Error)
+
 // getStartTime takes the start_age_ms of a request that has just arrived.
 func (s *Service) getStartTime(ageMS int64) startTime {
 	if ageMS <= 0 {
@@ -60,7 +63,9 @@ func (s startTime) acknowledgeRequest(send func(any) error) error {
 }
 
 // replaceTip acknowledges a request from the tip of group with send, and makes it one after the start's cursor.
-func (s startTime) replaceTip(ctx context.Context, group *groupclient.Group, send func(any) error, fromTip *bool, afterCursor *uint64) error {
+func (s startTime) replaceTip(
+	ctx context.Context, group *groupclient.Group, queryHistoryStart historyStartQuery, send func(any) error, fromTip *bool, afterCursor *uint64,
+) error {
 	if !*fromTip || s.time.IsZero() {
 		return nil
 	}
@@ -69,7 +74,7 @@ func (s startTime) replaceTip(ctx context.Context, group *groupclient.Group, sen
 	}
 	tip, err := readNextRecord(ctx, group, replica.CursorTip)
 	if err == nil {
-		*afterCursor, err = s.findCursor(ctx, group, tip.cursor)
+		*afterCursor, err = s.findCursor(ctx, group, queryHistoryStart, tip.cursor)
 	}
 	if *fromTip = false; err != nil {
 		return err
@@ -78,7 +83,9 @@ func (s startTime) replaceTip(ctx context.Context, group *groupclient.Group, sen
 }
 
 // findCursor returns the cursor after which group has its records from the start on, given its present tipCursor.
-func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tipCursor uint64) (uint64, *pb.Error) {
+func (s startTime) findCursor(
+	ctx context.Context, group *groupclient.Group, queryHistoryStart historyStartQuery, tipCursor uint64,
+) (uint64, *pb.Error) {
 	switch age := s.getAge(); {
 	case s.time.IsZero():
 		return tipCursor, nil
@@ -90,14 +97,15 @@ func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tip
 	if err != nil {
 		return 0, err
 	}
-	found := tipCursor
+	// followsExpired is true if low follows an expired record, whose time is unknown.
+	found, followsExpired := tipCursor, false
 	// The last record before the start is in the range from low to high.
 	for low, high, step := uint64(0), tipCursor, uint64(firstSearchStep); low < high; step = min(2*step, high) {
 		middle := max(low+(high-low)/2, high-min(step, high))
 		next, err := readNextRecord(ctx, group, middle)
 		switch {
 		case err.GetCode() == apierror.CursorExpired:
-			low = middle + 1
+			low, followsExpired = middle+1, true
 		case err != nil:
 			return 0, err
 		case next.isHeartbeat:
@@ -105,7 +113,16 @@ func (s startTime) findCursor(ctx context.Context, group *groupclient.Group, tip
 		case next.timeMS >= startMS:
 			high, found = middle, min(found, next.cursor-1)
 		default:
-			low = next.cursor
+			low, followsExpired = next.cursor, false
+		}
+	}
+	// The retention may have been shorter than it is now.
+	if followsExpired {
+		if historyStartMS, err := queryHistoryStart(ctx); err != nil {
+			return 0, err
+		} else if historyStartMS > startMS {
+			return 0, pb.NewError(apierror.CursorExpired, "%s: the stream's start has time_ms=%d, but the records before time_ms=%d have expired",
+				group.Name, startMS, historyStartMS)
 		}
 	}
 	// A restore or an accepted loss may have undone the cursor before a record.

@@ -32,7 +32,7 @@ func (s *Service) StreamCycles(
 	}
 	shard, renderer := s.groups.Shards[request.Shard-1], &cycleRenderer{}
 	start := s.getStartTime(request.StartAgeMs)
-	if err := start.replaceTip(ctx, &shard.Group, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
+	if err := start.replaceTip(ctx, &shard.Group, shard.QueryHistoryStartMS, stream.Conn().Send, &request.FromTip, &request.AfterCursor); err != nil {
 		return err
 	}
 	return forwardRecords(ctx, &shard.Group, request,
