@@ -16,13 +16,18 @@ const shardPollInterval = time.Second
 // FollowAllCycles is FollowCycles for every shard, from the tip. A shard that is added later is read from its
 // beginning. The batches of each shard are in order, and the calls of handle do not overlap.
 func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCyclesResponse) error) error {
+	return c.FollowAllCyclesSince(ctx, time.Now(), handle)
+}
+
+// FollowAllCyclesSince is FollowAllCycles with the outcomes from startedAt on, which must not be in the future.
+func (c *Client) FollowAllCyclesSince(ctx context.Context, startedAt time.Time, handle func(*pb.StreamCyclesResponse) error) error {
 	var handleMutex sync.Mutex
 	handleBatch := func(batch *pb.StreamCyclesResponse) error {
 		handleMutex.Lock()
 		defer handleMutex.Unlock()
 		return handle(batch)
 	}
-	start := newStreamStart(0)
+	start := newStreamStart(max(0, time.Since(startedAt).Milliseconds()+1))
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error {
 		var followedCount uint32

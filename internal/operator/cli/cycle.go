@@ -229,7 +229,7 @@ func printNewOutcomes(s *session) error {
 		return err
 	}
 	printMessage := cycleTable.newStreamPrinter(s)
-	return s.ignoreInterrupt(s.api.FollowAllCycles(s.ctx, func(batch *pb.StreamCyclesResponse) error {
+	return s.ignoreInterrupt(s.api.FollowAllCyclesSince(s.ctx, s.startedAt, func(batch *pb.StreamCyclesResponse) error {
 		for _, cycle := range batch.Cycles {
 			if err := printMessage(cycle); err != nil {
 				return err

@@ -48,36 +48,48 @@ The token is renewed like that of "participant agent".`,
 	flags.StringVar(&options.kafka.User, "kafka-user", "", "authenticate to the brokers with this `name`")
 	command.MarkFlagsMutuallyExclusive("webhook", "kafka")
 	command.MarkFlagsRequiredTogether("kafka", "topic")
-	command.RunE = connection.withSession(func(s *session) error {
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		sink, err := options.openSink(command)
 		if err != nil {
 			return err
 		}
 		defer sink.Close()
-		position, err := options.loadPosition(s)
+		// The start precedes the session, whose first calls can be slow or fail.
+		position, err := relay.LoadPosition(options.cursorPath, options.startsAtTip)
 		if err != nil {
 			return err
 		}
-		logger := s.newLogger()
-		if err := s.startRenewals(logger); err != nil {
-			return err
-		}
-		err = relay.Run(s.ctx, s.api, position, sink, logger)
-		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
-			return fmt.Errorf("%w; the days' statements have the missed payments. To go on, set that ledger's cursor in the "+
-				"cursor file to a backup_cursor that this error names and delete its entry of started_cursors, "+
-				"or remove the file and pass --from-now", err)
-		}
-		return s.ignoreInterrupt(err)
-	})
+		return connection.withSession(func(s *session) error { return runRelay(s, position, sink) })(command, arguments)
+	}
 	return command
+}
+
+func runRelay(s *session, position *relay.Position, sink relay.Sink) error {
+	participant, err := resolveRelayParticipant(s)
+	if err != nil {
+		return err
+	}
+	if err := position.SetParticipant(participant, uint32(len(s.network.Ledgers))); err != nil {
+		return err
+	}
+	logger := s.newLogger()
+	if err := s.startRenewals(logger); err != nil {
+		return err
+	}
+	err = relay.Run(s.ctx, s.api, position, sink, logger)
+	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+		return fmt.Errorf("%w; the days' statements have the missed payments. To go on, set that ledger's cursor in the "+
+			"cursor file to a backup_cursor that this error names and delete its entry of started_cursors, "+
+			"or remove the file and pass --from-now", err)
+	}
+	return s.ignoreInterrupt(err)
 }
 
 func (f *relayFlags) openSink(command *cobra.Command) (relay.Sink, error) {
 	secret := os.Getenv("CERVANE_WEBHOOK_SECRET")
 	switch {
 	case !command.Flags().Changed("webhook") && !command.Flags().Changed("kafka"):
-		return relay.LineSink{Output: command.OutOrStdout(), ConfirmsLines: f.cursorPath != ""}, nil
+		return &relay.LineSink{Output: command.OutOrStdout(), ConfirmsLines: f.cursorPath != ""}, nil
 	case f.cursorPath == "":
 		return nil, errors.New("--cursor-file is missing; a webhook and Kafka need it")
 	case command.Flags().Changed("kafka"):
@@ -89,26 +101,20 @@ func (f *relayFlags) openSink(command *cobra.Command) (relay.Sink, error) {
 	return relay.NewWebhookSink(f.webhookAddress, secret)
 }
 
-func (f *relayFlags) loadPosition(s *session) (*relay.Position, error) {
+func resolveRelayParticipant(s *session) (string, error) {
 	identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	participant := s.getArgument(0)
 	if identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
 		participant = cmp.Or(participant, identity.Subject)
 	} else if participant == "" {
-		return nil, errors.New("PARTICIPANT is missing, and the token is no participant's")
+		return "", errors.New("PARTICIPANT is missing, and the token is no participant's")
 	}
 	// A mistyped name would otherwise look like a firm without events.
 	if participant != identity.Subject || identity.Role != pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
-		if err := requireParticipant(s, participant); err != nil {
-			return nil, err
-		}
+		return participant, requireParticipant(s, participant)
 	}
-	var lastFromTipLedger uint32
-	if f.startsAtTip {
-		lastFromTipLedger = uint32(len(s.network.Ledgers))
-	}
-	return relay.LoadPosition(f.cursorPath, participant, lastFromTipLedger)
+	return participant, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,11 +25,14 @@ type session struct {
 	connection *connectionFlags
 	api        *client.Client
 	network    *pb.Network
+	// startedAt precedes the first call.
+	startedAt time.Time
 }
 
 // withSession turns run into a cobra RunE function.
 func (f *connectionFlags) withSession(run func(s *session) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		startedAt := time.Now()
 		api, err := f.connectClient()
 		if err != nil {
 			return err
@@ -45,7 +49,7 @@ func (f *connectionFlags) withSession(run func(s *session) error) func(*cobra.Co
 			ctx, stopSignal = signal.NotifyContext(ctx, syscall.SIGHUP)
 			defer stopSignal()
 		}
-		err = run(&session{ctx: ctx, command: command, arguments: arguments, connection: f, api: api, network: network})
+		err = run(&session{ctx: ctx, command: command, arguments: arguments, connection: f, api: api, network: network, startedAt: startedAt})
 		switch client.GetError(err).GetCode() {
 		case pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:
 			// The user typed a decimal, and the ledger quotes its own integers.

@@ -15,6 +15,7 @@ import (
 
 // Position is the content of a cursor file.
 type Position struct {
+	// Participant is empty until SetParticipant.
 	Participant string `json:"participant"`
 	ClusterID   string `json:"cluster_id"`
 	// Cursors is keyed by ledger.
@@ -29,16 +30,16 @@ type Position struct {
 	path string
 }
 
-// LoadPosition reads the file at path. If path is empty or the file does not exist, the position has no cursor, and has
-// lastFromTipLedger.
-func LoadPosition(path, participant string, lastFromTipLedger uint32) (*Position, error) {
+// LoadPosition reads the file at path, if there is one, and needs no cluster. With startsNow, a position without a
+// participant gets the present as its start and is saved at once, unless an earlier run has done that.
+func LoadPosition(path string, startsNow bool) (*Position, error) {
 	position := &Position{Cursors: map[uint32]uint64{}, StartedCursors: map[uint32]uint64{}, path: path}
 	content, err := os.ReadFile(path)
 	if path == "" || errors.Is(err, fs.ErrNotExist) {
-		position.Participant, position.LastFromTipLedger = participant, lastFromTipLedger
-		if lastFromTipLedger != 0 {
-			position.StartTimeMS = time.Now().UnixMilli()
+		if !startsNow {
+			return position, nil
 		}
+		position.StartTimeMS = time.Now().UnixMilli()
 		return position, position.saveFile()
 	}
 	if err == nil {
@@ -47,10 +48,28 @@ func LoadPosition(path, participant string, lastFromTipLedger uint32) (*Position
 	if err != nil {
 		return nil, fmt.Errorf("read the cursor file %s: %w", path, err)
 	}
-	if position.Participant != participant || position.Cursors == nil || position.StartedCursors == nil {
-		return nil, fmt.Errorf("%s has participant=%q, expected the cursors of %q", path, position.Participant, participant)
+	hasOnlyStart := position.Participant == "" && position.StartTimeMS != 0 && len(position.Cursors) == 0
+	if position.Participant == "" && !hasOnlyStart || position.Cursors == nil || position.StartedCursors == nil {
+		return nil, fmt.Errorf("%s lacks participant or cursors, expected a cursor file", path)
+	}
+	if hasOnlyStart && !startsNow {
+		position.StartTimeMS = 0
 	}
 	return position, nil
+}
+
+// SetParticipant completes and saves a new position in a cluster of ledgerCount ledgers, or checks a stored one.
+func (p *Position) SetParticipant(participant string, ledgerCount uint32) error {
+	switch {
+	case p.Participant == participant:
+		return nil
+	case p.Participant != "":
+		return fmt.Errorf("%s has participant=%q, expected the cursors of %q", p.path, p.Participant, participant)
+	case p.StartTimeMS != 0:
+		p.LastFromTipLedger = ledgerCount
+	}
+	p.Participant = participant
+	return p.saveFile()
 }
 
 func (p *Position) buildRequest() *pb.StreamParticipantEventsRequest {
@@ -81,6 +100,10 @@ func (p *Position) startBatch(batch *pb.FlatEventBatch) (isChanged bool) {
 	cursor := pb.GetBatchCursor(batch.Cursor)
 	if isChanged = len(batch.Events) > 0 && cursor > p.StartedCursors[batch.Ledger]; isChanged {
 		p.StartedCursors[batch.Ledger] = cursor
+	}
+	// The start must be saved before the first started entry, because StartTimeMS can resolve to a later cursor next time.
+	if _, hasCursor := p.Cursors[batch.Ledger]; !hasCursor && p.StartedCursors[batch.Ledger] == 0 {
+		return p.advanceCursor(batch)
 	}
 	return isChanged
 }

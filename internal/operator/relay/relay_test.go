@@ -71,9 +71,17 @@ func (r *receiver) waitForObligations(t *testing.T, expected ...string) {
 	})
 }
 
+func loadPosition(path string, lastFromTipLedger uint32) (*relay.Position, error) {
+	position, err := relay.LoadPosition(path, lastFromTipLedger != 0)
+	if err != nil {
+		return nil, err
+	}
+	return position, position.SetParticipant("alice", lastFromTipLedger)
+}
+
 // startRelay follows alice's events until stop is called.
 func startRelay(t *testing.T, f *apitest.Fixture, path string, lastFromTipLedger uint32, sink relay.Sink) (stop func()) {
-	position, err := relay.LoadPosition(path, "alice", lastFromTipLedger)
+	position, err := loadPosition(path, lastFromTipLedger)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var task sync.WaitGroup
@@ -170,7 +178,7 @@ func TestWebhookGetsEveryEventAcrossFailuresAndARestart(t *testing.T) {
 	earliestStartMS := time.Now().UnixMilli()
 	stop := startRelay(t, f, path, 1, openSink())
 	clustertest.WaitUntil(t, func() error {
-		position, err := relay.LoadPosition(path, "alice", 0)
+		position, err := loadPosition(path, 0)
 		if err != nil || len(position.Cursors) == 0 {
 			return errors.Join(err, errors.New("no cursor is saved"))
 		}
@@ -230,7 +238,7 @@ func TestCursorFileOfAnotherMemberOrFormatIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cursors.json")
 	for _, content := range []string{"", "{}", `{"participant": "bob", "cursors": {"1": 5}}`, `{"participant": "alice", "cursors": {"1":`} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		_, err := relay.LoadPosition(path, "alice", 0)
+		_, err := loadPosition(path, 0)
 		if kept, _ := os.ReadFile(path); err == nil || string(kept) != content {
 			t.Errorf("content=%q has error=%v and is now %q, expected a refusal that keeps it", content, err, kept)
 		}
@@ -284,7 +292,7 @@ func TestRestartReportsAStartedEntryThatHasBeenUndone(t *testing.T) {
 	// The copy is what a crash during the delivery leaves.
 	copies := make(chan *relay.Position, 1)
 	stop := startRelay(t, f, path, 0, recordingSink(func(events []*pb.FlatEvent) error {
-		position, err := relay.LoadPosition(path, "alice", 0)
+		position, err := loadPosition(path, 0)
 		if err != nil || position.StartedCursors[1] != events[len(events)-1].Cursor {
 			t.Errorf("position=%+v with error=%v, expected the start of the event {%v}", position, err, events[len(events)-1])
 		}
@@ -307,7 +315,7 @@ func TestFromNowCountsFromTheFirstStart(t *testing.T) {
 	t.Parallel()
 	f, path, received := startCluster(t), filepath.Join(t.TempDir(), "cursors.json"), &receiver{}
 	// The first run ends before its ledger has answered.
-	require.NoError(t, apitest.GetError(relay.LoadPosition(path, "alice", 1)))
+	require.NoError(t, apitest.GetError(loadPosition(path, 1)))
 	time.Sleep(5 * time.Second)
 	postDebts(t, f, "a")
 	startRelay(t, f, path, 1, recordingSink(func(events []*pb.FlatEvent) error {

@@ -160,3 +160,20 @@ func TestKnownIssueStartSkipsNoEventAcrossAJumpOfTheGroupsTime(t *testing.T) {
 		f.AdvanceLedgerClock(1, time.Now().Add(time.Minute))
 	}))
 }
+
+func TestFollowAllCyclesSinceHasAnOutcomeFromBeforeItsCall(t *testing.T) {
+	t.Parallel()
+	f, startedAt := apitest.StartFixture(t, "replica_count=1", "ledger_count=2", "finder_count=0", "max_clock_skew=0s"), time.Now()
+	f.SubmitAndExpect(t, f.PrepareCycle(t, "early", 1, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	// This exceeds the SDK's margin.
+	time.Sleep(2 * time.Second)
+	err := f.Operator.FollowAllCyclesSince(apitest.NewTestContext(t), startedAt, func(batch *pb.StreamCyclesResponse) error {
+		if len(batch.Cycles) > 0 {
+			return errLastEvent
+		}
+		return nil
+	})
+	if !errors.Is(err, errLastEvent) {
+		t.Errorf("error=%v, expected the cycle's outcome", err)
+	}
+}
