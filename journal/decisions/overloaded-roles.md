@@ -29,6 +29,8 @@ preferred machine that is busier than the holder and over 85% busy.
 | Ledger 1's leader, 84% withheld | Moved after 12 s; p99 4,659 ms, worst second 5,051 | Moved after 2 s; 1,527 ms, worst second 1,857 |
 | The active finder of `sparse` at 22,000/s, 70% withheld | Not run | Moved two rounds after its backlog began; worst second 1,630 ms |
 
+`TestFinderWithABacklogHandsOverOnlyToAFasterStandby` runs two finders in one process, with given results of the probe.
+
 The first row includes the gain of the majority's pace. On 24 machines at 1.1 million postings/s, ledger 1's leader moved once, to a replica that was 76% busy instead of 97%, and stayed there.
 
 ## Starvation
