@@ -172,10 +172,12 @@ func TestCostlySearchesAreSpreadOverSteps(t *testing.T) {
 		f.QueueDeferredSearch(debtor, (debtor+1)%layerCount)
 	}
 	totalCount := 0
-	for scanCount, queuedCount := 0, 1; queuedCount > 0; totalCount += scanCount {
-		if scanCount, queuedCount = f.RunDeferredSearches(); scanCount > 2*finder.MaxStepScanCount {
+	for hasSearches := true; hasSearches; {
+		scanCount, queuedCount := f.RunDeferredSearches()
+		if scanCount > 2*finder.MaxStepScanCount {
 			t.Fatalf("one step has scan_count=%d, expected at most %d", scanCount, 2*finder.MaxStepScanCount)
 		}
+		totalCount, hasSearches = totalCount+scanCount, queuedCount > 0
 	}
 	// A search that is lost would lower the total.
 	if minCount := layerCount * layerSize * 5 * layerSize * layerSize; totalCount < minCount {
