@@ -453,6 +453,42 @@ func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
 }
 
 // No surviving group has the secret of such a cycle, the reference of a lost debt, or a lost hold.
+func TestSubmissionOpensNoDebtInPlaceOfThoseThatAnInferredLegHasPaid(t *testing.T) {
+	t.Parallel()
+	f, both := startFixture(t, "finder_count=1"), []uint32{1, 2}
+	f.depositFunds(1, "alice", 2*amount)
+	f.depositFunds(2, "bob", 2*amount)
+	var submission *pb.CycleSubmission
+	postNamedDebts := func() {
+		for _, id := range []string{"first", "second"} {
+			_, err := f.api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: id, Creditor: "bob", Amount: amount / 2})
+			require.NoError(t, err)
+		}
+	}
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		f.settleFoundCycle("found", both, "alice", "bob")
+		f.StopProcess(config.NodeID{Role: config.RoleFinder, Member: 1}, false)
+		postNamedDebts()
+		submission = f.postRing("named", both, "alice", "bob")
+		submission.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "first", Amount: amount / 2}, {ObligationId: "second", Amount: amount / 2}}
+		f.settleCycle(submission)
+	})
+	postNamedDebts()
+	f.postRing("found", both, "alice", "bob")
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); err == nil {
+		t.Fatal("the completion has ended without the submission")
+	}
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1, submission)
+	require.NoError(t, err)
+	f.expectBalances(map[string]int64{"alice": 0, "bob": 2 * amount})
+	if debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "found"}); debt.GetSettled() != amount {
+		t.Errorf("obligation={%v} and err=%v, expected a settled one, as every debt is paid", debt, err)
+	}
+	if _, violations := f.runAudit(); len(violations) > 0 {
+		t.Errorf("violations=%q, expected none", violations)
+	}
+}
+
 func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -58,6 +58,13 @@ func (l *Ledger) claimSwap(state *swaps.Swap, command *wire.Command) swapResult 
 // A set-off leg has no escrow of its own. It is claimed exactly when the leg
 // that funds it is, so the cash goes straight to the payee at the end of the run.
 func (l *Ledger) claimLegs(state *swaps.Swap, secret *wire.Hash, revealMS int64, cause pb.ReleaseCause) bool {
+	if l.hasLostLock(state) {
+		// A claim of the locked legs alone would hide the others from the completion, which pays all of them.
+		for target := range l.swaps.ListLegs(state) {
+			l.releaseLeg(state, target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
+		}
+		return false
+	}
 	// These sets have a bit for each leg index.
 	var lockedSetOffLegs, claimedLegs uint8
 	for target := range l.swaps.ReadLegs(state) {

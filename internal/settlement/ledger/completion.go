@@ -201,6 +201,17 @@ func (l *Ledger) validateLostLegs(lost *pb.LostLegs) (wire.Terms, *pb.Error) {
 	return terms, nil
 }
 
+// hasAcceptedLoss is false before machine.VersionWaitingLegs.
+func (l *Ledger) hasAcceptedLoss() bool {
+	return (l.awaitsCompletion || l.completionEndedAtMS != 0) && l.version >= machine.VersionWaitingLegs
+}
+
+// hasLostLock takes a swap whose secret is revealed, which follows the lock of every leg.
+func (l *Ledger) hasLostLock(state *swaps.Swap) bool {
+	legs := &state.LegsByState
+	return l.hasAcceptedLoss() && legs[pb.LegLocked]|legs[pb.LegClaimed]|legs[pb.LegRefunded] != state.SelectLedgerLegs(l.config.ID)
+}
+
 // endOpenLegs claims the swap of terms if the ledger has lost only its claim, and releases every other open leg of its
 // submission. Those are of a superseded attempt, or lack a lock that is lost.
 func (l *Ledger) endOpenLegs(terms *wire.Terms, secret *wire.Hash) {

@@ -62,7 +62,7 @@ func getRepeatedPostKey(post *wire.Post) machine.IDKey {
 // Such a debt has only the part that lost legs have paid, and may have closed, so the rest becomes a debt of its own.
 func (l *Ledger) postRemainder(post *wire.Post, repeated *pb.LedgerResult, gatewayRejection *pb.Error) *pb.LedgerResult {
 	isConflict := repeated.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT
-	if hasAcceptedLoss := l.awaitsCompletion || l.completionEndedAtMS != 0; !isConflict && !hasAcceptedLoss || l.version < machine.VersionLegCompletion {
+	if !isConflict && !l.hasAcceptedLoss() || l.version < machine.VersionLegCompletion {
 		return repeated
 	}
 	record, isRestored := l.history.GetID(getRestoredDebtKey(post))
@@ -158,7 +158,7 @@ func (l *Ledger) checkRaiseAwaited(command *pb.PayObligationCommand, freeAmount 
 // findCompletedDebt returns the record of a debt that a lost leg has closed, that has a remainder, or that is tracked and
 // has closed. It also returns any other record, with isFound=false.
 func (l *Ledger) findCompletedDebt(debtor, id string) (record machine.IDRecord, isFound bool) {
-	if l.version < machine.VersionWaitingLegs || !l.awaitsCompletion && l.completionEndedAtMS == 0 {
+	if !l.hasAcceptedLoss() {
 		return record, false
 	}
 	if record, isFound = l.history.GetID(getCompletedDebtKey(debtor, id)); !isFound {

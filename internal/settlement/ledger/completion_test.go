@@ -105,6 +105,28 @@ func TestLostLegIsCompletedExactlyOnce(t *testing.T) {
 	}
 }
 
+func TestSecretClaimsNoLegOfACopyThatLacksAnotherLock(t *testing.T) {
+	t.Parallel()
+	for _, hasReservation := range []bool{true, false} {
+		f, terms := newFundedFixture(t), buildTerms("s", 30, 1, 1, 2)
+		f.depositFunds("bob", 30)
+		f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "z", Creditor: "carol", Amount: 30})
+		first, second := buildReserve(terms, 0, "alice", "bob", "x"), buildReserve(terms, 1, "bob", "carol", "z")
+		f.requireAccepted(withLock(first))
+		if hasReservation {
+			f.requireAccepted(second)
+		}
+		f.acceptLoss(startMS + 1)
+		f.executeCommand(buildClaim("s"))
+		f.advanceTo(firstTimeoutMS)
+		lost := &pb.LostLegs{Terms: terms, Secret: getSecret("s"), Legs: []*pb.Leg{first.Leg, second.Leg, {Ledger: 2}}}
+		f.expectCompletion(&pb.CompletionCommand{Kind: &pb.CompletionCommand_CompleteLegs{CompleteLegs: lost}}, unrefused, false)
+		f.expectFunds("alice", 70, 0, 0)
+		f.expectFunds("bob", 30, 0, 0)
+		f.expectFunds("carol", 30, 0, 0)
+	}
+}
+
 func TestLostLegNeedsItsDebtAndItsFunds(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -29,6 +29,7 @@
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
 - [No day closed again after an accepted loss](no-close-after-a-loss.md)
 - [`accept-loss` failed although its group had continued](partial-acceptance.md) (known issue)
+- [A copy with only some of a cycle's locks left that cycle split](partly-locked-copy.md)
 - [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
 - [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
 - [The documented restore paid a cancelled debt](reapply-cancelled-debt.md)
@@ -60,4 +61,5 @@
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)
 - [Stored settings fell behind after a loss or an interrupted addition](settings-after-a-loss.md)
 - [A ledger's accepted loss split a cycle between two intact ledgers](split-after-ledger-loss.md)
+- [`complete-legs --submission` paid debts twice](submission-after-inference.md)
 - [Writes with a debt's ID missed a part of it after an accepted loss](writes-to-a-remainder.md)
