@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -46,6 +47,15 @@ func escapeText(text string) string {
 	return escaped.String()
 }
 
+// appendContentDigest extends the input of an ID, so that a day which is sealed again with other content gets another one.
+// A day that release 0.5.0 could serve keeps the IDs of that release.
+func appendContentDigest(input []byte, index *archive.Index) []byte {
+	if !index.HasContentIds {
+		return input
+	}
+	return append(input, index.SHA256[:]...)
+}
+
 // AppendHeader derives the ID and the time from the content, so that every download of a file is the same.
 func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, extent Extent) []byte {
 	content := fmt.Append(nil, first.Participant, first.Date, extent.LastDate, first.CutOffAtMs)
@@ -53,10 +63,7 @@ func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, exte
 		content = fmt.Append(content, extent.ExcludedLedgers)
 	}
 	for _, index := range extent.LastIndexes {
-		// The days that release 0.5.0 has closed lack HasExactTotals, and keep the ID that it gave their files.
-		if index.HasExactTotals {
-			content = fmt.Appendf(content, " %d:%d", index.Ledger, index.CutOffAtMs)
-		}
+		content = appendContentDigest(content, index)
 	}
 	digest := sha256.Sum256(content)
 	return fmt.Appendf(buffer, xml.Header+
@@ -69,13 +76,13 @@ func (camtRenderer) AppendFooter(buffer []byte) []byte {
 	return append(buffer, "</BkToCstmrStmt></Document>\n"...)
 }
 
-func (camtRenderer) AppendPart(buffer []byte, account *pb.AccountStatement) ([]byte, *pb.Error) {
+func (camtRenderer) AppendPart(buffer []byte, account *pb.AccountStatement, index *archive.Index) ([]byte, *pb.Error) {
 	part := &camtPart{AccountStatement: account, output: bytes.NewBuffer(buffer), currencyCode: account.Currency}
 	if !currencyPattern.MatchString(account.Currency) {
 		part.currencyCode = noCurrency
 	}
 	if account.PartIndex == 0 {
-		part.writeAccount()
+		part.writeAccount(index)
 		part.writeBalance("OPBD", account.OpeningBalance)
 		part.writeBalance("CLBD", account.ClosingBalance)
 	}
@@ -88,14 +95,13 @@ func (camtRenderer) AppendPart(buffer []byte, account *pb.AccountStatement) ([]b
 	return part.output.Bytes(), part.err
 }
 
-func (p *camtPart) writeAccount() {
+func (p *camtPart) writeAccount(index *archive.Index) {
 	id := fmt.Sprintf("%d/%s", p.Ledger, p.Participant)
 	if utf8.RuneCountInString(id) > maxAccountIDLength {
 		digest := sha256.Sum256([]byte(p.Participant))
 		id = fmt.Sprintf("%d-%x", p.Ledger, digest[:15])
 	}
-	// A date that is closed again after a restore has another cut-off.
-	version := sha256.Sum256(fmt.Appendf(nil, "%q %d", p.Participant, p.CutOffAtMs))
+	version := sha256.Sum256(appendContentDigest(fmt.Appendf(nil, "%q %d", p.Participant, p.CutOffAtMs), index))
 	fmt.Fprintf(p.output, "<Stmt><Id>%s-%d-%x</Id><CreDtTm>%s</CreDtTm>\n"+
 		"<Acct><Id><Othr><Id>%s</Id></Othr></Id><Ccy>%s</Ccy><Nm>Ledger %d %s</Nm><Ownr><Nm>%s</Nm></Ownr></Acct>\n",
 		p.Date, p.Ledger, version[:10], formatTime(p.CutOffAtMs),

@@ -6,8 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// earlierIndex is of a day that was sealed before the upgrade from release 0.5.0 had been finished.
+var earlierIndex = &archive.Index{ArchiveIndex: &pb.ArchiveIndex{Ledger: 1, CutOffAtMs: 5, HasExactTotals: true}, SHA256: [32]byte{1}}
 
 func TestCamtNeverRoundsAnAmount(t *testing.T) {
 	testCases := []struct {
@@ -24,7 +28,7 @@ func TestCamtNeverRoundsAnAmount(t *testing.T) {
 	for _, testCase := range testCases {
 		text, err := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{
 			Ledger: 3, Currency: "USD", DecimalPlaces: testCase.decimalPlaces, ClosingBalance: testCase.minorUnits,
-		})
+		}, earlierIndex)
 		if err != nil {
 			text = []byte(err.Message)
 		}
@@ -41,7 +45,7 @@ func TestCamtReferenceNamesOneEntry(t *testing.T) {
 	listReferences := func(participant, date string, cutOffAtMS int64, entries ...*pb.StatementEntry) (references []string) {
 		text, _ := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{
 			Ledger: 64, Currency: "USD", Participant: participant, Date: date, CutOffAtMs: cutOffAtMS, Entries: entries,
-		})
+		}, earlierIndex)
 		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
 			references = append(references, match[1])
 		}
@@ -74,33 +78,41 @@ func TestCamtEntryOfMoveOrTradeHasItsReference(t *testing.T) {
 		},
 		"<EndToEndId>deposit</EndToEndId>.*</RltdPties></TxDtls>": {RequestId: "deposit"},
 	} {
-		text, _ := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{Currency: "USD", Entries: []*pb.StatementEntry{entry}})
+		text, _ := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{Currency: "USD", Entries: []*pb.StatementEntry{entry}}, earlierIndex)
 		if !regexp.MustCompile(expected).Match(text) {
 			t.Errorf("entry={%v} gives %s, expected a match of %q", entry, text, expected)
 		}
 	}
 }
 
-func TestCamtMessageIDFollowsEachLastCutOff(t *testing.T) {
+// buildIndex returns the index of a day that has the same cut-off with any digest.
+func buildIndex(ledger uint32, digest byte) *archive.Index {
+	index := &pb.ArchiveIndex{Ledger: ledger, CutOffAtMs: 5, HasExactTotals: true, HasContentIds: true}
+	return &archive.Index{ArchiveIndex: index, SHA256: [32]byte{digest}}
+}
+
+func TestCamtIDsFollowTheContentOfEachLedger(t *testing.T) {
 	t.Parallel()
-	first, headers := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}, map[string]bool{}
-	for _, cutOffsMS := range [][]int64{{5, 6}, {5, 7}, {8, 6}, {5, 6}} {
-		extent := Extent{LastDate: "2027-01-05", LastIndexes: []*pb.ArchiveIndex{
-			{Ledger: 1, CutOffAtMs: cutOffsMS[0], HasExactTotals: true}, {Ledger: 2, CutOffAtMs: cutOffsMS[1], HasExactTotals: true},
-		}}
-		headers[string(camtRenderer{}.AppendHeader(nil, first, extent))] = true
+	first := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}
+	headers, statements := map[string]bool{}, map[string]bool{}
+	for _, digests := range [][]byte{{5, 6}, {5, 7}, {8, 6}, {5, 6}} {
+		extent := Extent{LastDate: "2027-01-05", LastIndexes: []*archive.Index{buildIndex(1, digests[0]), buildIndex(2, digests[1])}}
+		text, _ := camtRenderer{}.AppendPart(nil, first, extent.LastIndexes[0])
+		headers[string(camtRenderer{}.AppendHeader(nil, first, extent))], statements[string(text)] = true, true
 	}
-	if len(headers) != 3 {
-		t.Errorf("headers=%v, expected one for each of 3 versions of the last day", headers)
+	if len(headers) != 3 || len(statements) != 2 {
+		t.Errorf("headers=%v and statements=%v, expected 3 versions of the file and 2 of the first ledger's statement", headers, statements)
 	}
 }
 
-func TestCamtFileOfAnEarlierReleasesDayKeepsItsMessageID(t *testing.T) {
+func TestCamtFileOfAnEarlierReleasesDayKeepsItsIDs(t *testing.T) {
 	t.Parallel()
-	first := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", CutOffAtMs: 1}
-	extent := Extent{LastDate: "2027-01-05", LastIndexes: []*pb.ArchiveIndex{{Ledger: 1, CutOffAtMs: 5}}}
-	const expected = "<MsgId>2027-01-05-d963d4f56d8d10ef128a3822</MsgId>"
-	if header := string(camtRenderer{}.AppendHeader(nil, first, extent)); !strings.Contains(header, expected) {
-		t.Errorf("header=%q, expected %s as in release 0.5.0", header, expected)
+	first := &pb.AccountStatement{Participant: "alice", Date: "2027-01-04", Ledger: 1, CutOffAtMs: 1}
+	header := camtRenderer{}.AppendHeader(nil, first, Extent{LastDate: "2027-01-05", LastIndexes: []*archive.Index{earlierIndex}})
+	text, _ := camtRenderer{}.AppendPart(header, first, earlierIndex)
+	for _, expected := range []string{"<MsgId>2027-01-05-d963d4f56d8d10ef128a3822</MsgId>", "<Stmt><Id>2027-01-04-1-ac751b05ef4c08fe4cd9</Id>"} {
+		if !strings.Contains(string(text), expected) {
+			t.Errorf("text=%q, expected %s as in release 0.5.0", text, expected)
+		}
 	}
 }

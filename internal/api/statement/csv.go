@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/csvcell"
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -18,7 +19,7 @@ func (csvRenderer) AppendHeader(buffer []byte, _ *pb.AccountStatement, _ Extent)
 
 func (csvRenderer) AppendFooter(buffer []byte) []byte { return buffer }
 
-func (csvRenderer) AppendPart(buffer []byte, part *pb.AccountStatement) ([]byte, *pb.Error) {
+func (csvRenderer) AppendPart(buffer []byte, part *pb.AccountStatement, _ *archive.Index) ([]byte, *pb.Error) {
 	if part.PartIndex == 0 {
 		buffer = appendRow(buffer, part, "OPENING_BALANCE", &pb.StatementEntry{Balance: part.OpeningBalance})
 	}

@@ -4,11 +4,12 @@
 package statement
 
 import (
+	"context"
 	"io"
-	"iter"
 	"strings"
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,17 +17,16 @@ import (
 type Extent struct {
 	LastDate        string
 	ExcludedLedgers []uint32
-	// LastIndexes has the index of LastDate on each other ledger, in order. A ledger that closes any day of the file
-	// again also closes that one again.
-	LastIndexes []*pb.ArchiveIndex
+	// LastIndexes has the index of LastDate on each other ledger, in order. Its digest covers the ledger's earlier days.
+	LastIndexes []*archive.Index
 }
 
 // Renderer appends the pieces of one format to a buffer.
 type Renderer interface {
 	// AppendHeader starts a file that has the statements from first on.
 	AppendHeader(buffer []byte, first *pb.AccountStatement, extent Extent) []byte
-	// AppendPart fails if the format cannot represent part.
-	AppendPart(buffer []byte, part *pb.AccountStatement) ([]byte, *pb.Error)
+	// AppendPart takes the index of part's day and ledger. It fails if the format cannot represent part.
+	AppendPart(buffer []byte, part *pb.AccountStatement, index *archive.Index) ([]byte, *pb.Error)
 	AppendFooter(buffer []byte) []byte
 }
 
@@ -47,33 +47,46 @@ func NewNoAccountError(participant, firstDate, lastDate string) *pb.Error {
 		"participant=%q had no account on the closed days from %s through %s", participant, firstDate, lastDate)
 }
 
-// WriteFile writes one file, or nothing if parts is empty, and returns the number of parts.
-func WriteFile(
-	writer io.Writer, renderer Renderer, parts iter.Seq2[*pb.AccountStatement, error], extent Extent,
-) (partCount int, err error) {
+// WriteFile writes the file of participant on every ledger. dates must be ascending, and not empty.
+func WriteFile(ctx context.Context, writer io.Writer, renderer Renderer, source archive.Source, dates []string, participant string) error {
+	extent := Extent{LastDate: dates[len(dates)-1]}
+	var err error
+	if extent.LastIndexes, err = source.ReadIndexes(ctx, extent.LastDate); err != nil {
+		return err
+	}
 	var buffer []byte
-	for part, err := range parts {
+	hasHeader := false
+	writeBlock := func(block archive.Block, parts []*pb.AccountStatement) error {
+		for _, part := range parts {
+			if buffer = buffer[:0]; !hasHeader {
+				buffer, hasHeader = renderer.AppendHeader(buffer, part, extent), true
+			}
+			var rejection *pb.Error
+			if buffer, rejection = renderer.AppendPart(buffer, part, block.Index); rejection != nil {
+				return rejection
+			}
+			if _, err := writer.Write(buffer); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, date := range dates {
+		indexes, err := source.ReadIndexes(ctx, date)
 		if err != nil {
-			return partCount, err
+			return err
 		}
-		partCount++
-		if partCount == 1 {
-			buffer = renderer.AppendHeader(buffer, part, extent)
+		for _, index := range indexes {
+			if err := (archive.Reader{Source: source, ReadCount: 1}).VisitBlocks(ctx, index, participant, writeBlock); err != nil {
+				return err
+			}
 		}
-		var rejection *pb.Error
-		buffer, rejection = renderer.AppendPart(buffer, part)
-		if rejection != nil {
-			return partCount, rejection
-		}
-		if _, err := writer.Write(buffer); err != nil {
-			return partCount, err
-		}
-		buffer = buffer[:0]
 	}
-	if partCount > 0 {
-		_, err = writer.Write(renderer.AppendFooter(nil))
+	if !hasHeader {
+		return NewNoAccountError(participant, dates[0], extent.LastDate)
 	}
-	return partCount, err
+	_, err = writer.Write(renderer.AppendFooter(nil))
+	return err
 }
 
 func formatTime(timeMS int64) string {

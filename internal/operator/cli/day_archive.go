@@ -179,20 +179,7 @@ func writeExportedStatement(
 	if err != nil {
 		return err
 	}
-	parts, lastDate := source.IterateStatements(command.Context(), dates, request.Participant), dates[len(dates)-1]
-	indexes, err := source.ReadIndexes(command.Context(), lastDate)
-	if err != nil {
-		return err
-	}
-	extent := statement.Extent{LastDate: lastDate}
-	for _, index := range indexes {
-		extent.LastIndexes = append(extent.LastIndexes, index.ArchiveIndex)
-	}
-	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, extent)
-	if err == nil && partCount == 0 {
-		return statement.NewNoAccountError(request.Participant, dates[0], lastDate)
-	}
-	return err
+	return statement.WriteFile(command.Context(), command.OutOrStdout(), statement.GetRenderer(request.Format), source, dates, request.Participant)
 }
 
 func newDayUnpaidCommand() *cobra.Command {

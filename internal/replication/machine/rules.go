@@ -291,6 +291,8 @@ const (
 	VersionRoundSizes = 8
 	// VersionLookaheads: a ledger's journal has records of journal.KindLookahead.
 	VersionLookaheads = 8
+	// VersionContentIDs: a closer sets ArchiveIndex.has_content_ids, because no earlier release will serve the day.
+	VersionContentIDs = 8
 )
 
 // Moves and trades.

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -42,5 +44,17 @@ func TestUrgentDebtFromBeforeTheUpgradeIsReleasedFirst(t *testing.T) {
 	result, _ := f.QueryLedger(t.Context(), 1, &pb.LedgerQuery{Kind: query})
 	if routine := result.Obligations[0]; routine.Settled != 0 {
 		t.Errorf("a routine debt has settled=%d, expected 0", routine.Settled)
+	}
+}
+
+func TestDayHasContentIDsOnlyIfNoEarlierReleaseCanServeIt(t *testing.T) {
+	for version, expected := range map[uint8]bool{machine.VersionContentIDs - 1: false, machine.VersionContentIDs: true} {
+		f := newFixtureWithVersion(t, version)
+		f.closeDay(monday)
+		index, err := archive.Source(f.readArchive).ReadIndex(t.Context(), swap.FormatDate(monday), 1)
+		require.NoError(t, err)
+		if index.HasContentIds != expected {
+			t.Errorf("version=%d gives has_content_ids=%t, expected %t", version, index.HasContentIds, expected)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/cervane/cervane/internal/base/extsort"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -37,6 +38,8 @@ type statementTask struct {
 	recordCount int
 	// holdsHistory is true if the previous day may be open on another ledger.
 	holdsHistory bool
+	// version is the ledger's, as readDueDebts has read it.
+	version uint32
 }
 
 // writeStatements builds, stores and seals one ledger's day. horizonsMS is the result of listHorizons. It stores nothing
@@ -107,6 +110,7 @@ func (t *statementTask) readDueDebts(ctx context.Context, debts *debtJoin) (curs
 	if err != nil {
 		return 0, err
 	}
+	t.version = status.Version
 	query := &pb.ObligationsQuery{
 		State: pb.ObligationState_OBLIGATION_STATE_OPEN, DueUntilMs: status.TimeMs, Limit: math.MaxUint32,
 	}
@@ -191,6 +195,7 @@ func (t *statementTask) storeStatements(ctx context.Context, collector *dayColle
 		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
 		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(),
 		HasExactUnpaid: true, HasExactTotals: true, HasPaidDue: collector.hasPaidDue(),
+		HasContentIds: t.version >= machine.VersionContentIDs,
 	}
 	executeCommand := func(command *pb.DayCommand) (*pb.DayResult, error) {
 		result, err := t.environment.ExecuteOnLedger(ctx, t.ledger, pb.NewDayCommand(command))

@@ -1,6 +1,7 @@
 # bugs/close
 
 - [After a restore, a ledger that was added after a close blocked every close](added-ledger-after-close.md)
+- [A camt.053 file's IDs followed its cut-offs and its gateway's release](camt-ids-follow-cut-off.md)
 - [Different camt.053 files had one `MsgId`](camt-message-id.md)
 - [A move or a trade made the camt.053 file invalid](camt-move-or-trade.md)
 - [A camt.053 reference named several entries](camt-reference-reused.md)

@@ -94,14 +94,9 @@ func (s *Service) GetDayStatement(
 func (s *Service) buildExtent(ctx context.Context, lastDay *pb.BusinessDay, included wire.LedgerSet) (statement.Extent, *pb.Error) {
 	closed, unclosed := splitByPhase(lastDay)
 	extent := statement.Extent{LastDate: lastDay.Date, ExcludedLedgers: ((closed | unclosed) &^ included).ListLedgers()}
-	indexes, err := s.readIndexes(ctx, lastDay, included)
-	if err != nil {
-		return extent, err
-	}
-	for _, index := range indexes {
-		extent.LastIndexes = append(extent.LastIndexes, index.ArchiveIndex)
-	}
-	return extent, nil
+	var err *pb.Error
+	extent.LastIndexes, err = s.readIndexes(ctx, lastDay, included)
+	return extent, err
 }
 
 // readIndexes returns the index of day on each of included that the day covers.
@@ -144,7 +139,7 @@ func (s *Service) fillStatementPage(
 		errs[index] = convertArchiveError(err)
 	})
 	for index := 0; index < len(selected) && page.byteCount < statementPageBytes; index++ {
-		if err := apierror.GetFirst(errs[index], page.addParts(parts[index])); err != nil {
+		if err := apierror.GetFirst(errs[index], page.addParts(parts[index], selected[index].Index)); err != nil {
 			return position, err
 		}
 		position.blockIndex++
@@ -155,7 +150,7 @@ func (s *Service) fillStatementPage(
 	return position, nil
 }
 
-func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
+func (p *statementPage) addParts(parts []*pb.AccountStatement, index *archive.Index) (err *pb.Error) {
 	for _, part := range parts {
 		if p.renderer == nil {
 			p.response.Accounts, p.hasHeader = append(p.response.Accounts, part), true
@@ -165,7 +160,7 @@ func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
 		if !p.hasHeader {
 			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.extent), true
 		}
-		p.text, err = p.renderer.AppendPart(p.text, part)
+		p.text, err = p.renderer.AppendPart(p.text, part, index)
 		if err != nil {
 			return err
 		}
