@@ -281,8 +281,12 @@ type WitnessReport struct {
 	AcceptedTimeMs int64 `protobuf:"varint,24,opt,name=accepted_time_ms,json=acceptedTimeMs,proto3" json:"accepted_time_ms,omitempty"`
 	// The last value of saved_commit before the query's restart_time_ms, which a commit from the node's log has replaced.
 	ReplacedCommit *SavedCommit `protobuf:"bytes,25,opt,name=replaced_commit,json=replacedCommit,proto3" json:"replaced_commit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only in the merged report of a query: a majority places the time between steady_time_ns and this much later.
+	SteadyTimeSpanNs int64 `protobuf:"varint,30,opt,name=steady_time_span_ns,json=steadyTimeSpanNs,proto3" json:"steady_time_span_ns,omitempty"`
+	// The node's wall clock. Release 0.5.0 sends 0.
+	WallTimeNs    int64 `protobuf:"varint,31,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -425,6 +429,20 @@ func (x *WitnessReport) GetReplacedCommit() *SavedCommit {
 		return x.ReplacedCommit
 	}
 	return nil
+}
+
+func (x *WitnessReport) GetSteadyTimeSpanNs() int64 {
+	if x != nil {
+		return x.SteadyTimeSpanNs
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetWallTimeNs() int64 {
+	if x != nil {
+		return x.WallTimeNs
+	}
+	return 0
 }
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
@@ -3270,7 +3288,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xf3\x05\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xc4\x06\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -3288,7 +3306,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x12in_memory_since_ms\x18\x16 \x01(\x03R\x0finMemorySinceMs\x12*\n" +
 	"\x11is_archive_silent\x18\x17 \x01(\bR\x0fisArchiveSilent\x12(\n" +
 	"\x10accepted_time_ms\x18\x18 \x01(\x03R\x0eacceptedTimeMs\x12@\n" +
-	"\x0freplaced_commit\x18\x19 \x01(\v2\x17.cervane.v1.SavedCommitR\x0ereplacedCommit\"}\n" +
+	"\x0freplaced_commit\x18\x19 \x01(\v2\x17.cervane.v1.SavedCommitR\x0ereplacedCommit\x12-\n" +
+	"\x13steady_time_span_ns\x18\x1e \x01(\x03R\x10steadyTimeSpanNs\x12 \n" +
+	"\fwall_time_ns\x18\x1f \x01(\x03R\n" +
+	"wallTimeNs\"}\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +

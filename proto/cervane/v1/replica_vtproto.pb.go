@@ -93,6 +93,20 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SteadyTimeSpanNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyTimeSpanNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ReplacedCommit != nil {
 		size, err := m.ReplacedCommit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2802,6 +2816,12 @@ func (m *WitnessReport) SizeVT() (n int) {
 		l = m.ReplacedCommit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SteadyTimeSpanNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyTimeSpanNs))
+	}
+	if m.WallTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4287,6 +4307,44 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyTimeSpanNs", wireType)
+			}
+			m.SteadyTimeSpanNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyTimeSpanNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeNs", wireType)
+			}
+			m.WallTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
