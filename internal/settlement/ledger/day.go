@@ -39,7 +39,7 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		if l.version < machine.VersionClosePaymentRounds {
 			return l.payListedDebts(kind.PayDue)
 		}
-		return l.requestPaymentRound(kind.PayDue.GetDate())
+		return l.requestPaymentRound(kind.PayDue)
 	case *pb.DayCommand_StoreBlocks:
 		return l.storeBlocks(kind.StoreBlocks)
 	case *pb.DayCommand_Seal:

@@ -40,13 +40,15 @@ type roundRequest struct {
 	date uint32
 	// cutOff is the command that moves the day on if the round leaves nothing to pay, or nil.
 	cutOff *pb.LedgerDay
+	// maxDebtCount is that of the last pb.PayDueCommand.
+	maxDebtCount uint32
 }
 
 // isPausedByOperator is true while a close pays nothing on the ledger. A backup's pause only delays the payments.
 func (l *Ledger) isPausedByOperator() bool { return l.paused && !l.isPausedOnlyByBackup() }
 
-// requestPaymentRound executes a pb.PayDueCommand.
-func (l *Ledger) requestPaymentRound(date uint32) *pb.LedgerResult {
+func (l *Ledger) requestPaymentRound(command *pb.PayDueCommand) *pb.LedgerResult {
+	date := command.GetDate()
 	if l.isPausedOnlyByBackup() {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=%d is paused by a backup", l.config.ID)
 	}
@@ -54,6 +56,9 @@ func (l *Ledger) requestPaymentRound(date uint32) *pb.LedgerResult {
 	if day := l.days.FindDay(date); day.GetPhase() == pb.DayBegun && day.PayDue && !l.paused {
 		if l.round.date != date {
 			l.round = roundRequest{date: date}
+		}
+		if l.version >= machine.VersionRoundSizes {
+			l.round.maxDebtCount = command.MaxDebtCount
 		}
 		result.HasPaymentsLeft = l.payments == nil || l.payments.date != date || !l.payments.hasPaidAllDue
 	}
@@ -72,7 +77,7 @@ func (l *Ledger) finishPaymentRequests(previousTimeMS int64) {
 		return
 	}
 	isPaying := !l.isPausedByOperator()
-	isFinished := !isPaying || (isRequested || !l.hasGrantedLegs()) && l.runPaymentRound(request.date)
+	isFinished := !isPaying || (isRequested || !l.hasGrantedLegs()) && l.runPaymentRound(request)
 	switch drains := isPaying && l.version >= machine.VersionDrainedCutOff; {
 	case request.cutOff == nil:
 	case drains && l.hasGrantedLegs():
@@ -96,14 +101,18 @@ func (l *Ledger) dropEndedPayments() {
 	}
 }
 
-// runPaymentRound reports whether it has left nothing that the close of date can pay.
-func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
+// runPaymentRound reports whether it has left nothing that the close of request.date can pay.
+func (l *Ledger) runPaymentRound(request roundRequest) (isFinished bool) {
+	date, initialDebtCount := request.date, initialRoundDebtCount
+	if request.maxDebtCount != 0 {
+		initialDebtCount = min(initialDebtCount, int(request.maxDebtCount))
+	}
 	if l.payments == nil {
 		l.payments = &closePayments{date: date, lastSequence: l.debts.GetLastSequence()}
 		l.debts.SetCloseIndex(true)
 	}
 	state, book := l.payments, newCloseBook(l, date)
-	maxDebtCount := initialRoundDebtCount*(1+int(state.roundCount/roundsPerIncrease)) +
+	maxDebtCount := initialDebtCount*(1+int(state.roundCount/roundsPerIncrease)) +
 		min(int(l.debts.GetLastSequence()-state.lastSequence), maxRoundPostCount)
 	state.roundCount, state.lastSequence = state.roundCount+1, l.debts.GetLastSequence()
 	// A debt that lacks its mark, or its entry in the index, may be its debtor's oldest.

@@ -282,3 +282,19 @@ func TestJournalWithoutAStartFollowsTheHorizon(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundHasTheRequestedSizeFromVersion8On(t *testing.T) {
+	const date, debtCount, maxDebtCount = 2, 100, 10
+	for version, expectedCount := range map[uint8]int64{machine.VersionRoundSizes - 1: debtCount, machine.VersionRoundSizes: maxDebtCount} {
+		f := newFixture(t)
+		f.version = version
+		f.depositFunds("carol", debtCount)
+		for index := range debtCount {
+			f.requireAccepted(&pb.PostCommand{Debtor: "carol", Id: fmt.Sprint(index), Creditor: "dave", Amount: 1})
+		}
+		round := buildPayDue(date)
+		round.GetPayDue().MaxDebtCount = maxDebtCount
+		f.applyEntry(buildRequest([]any{buildAdvance(date, pb.DayBegun), round}))
+		f.expectFunds("dave", expectedCount, 0, 0)
+	}
+}

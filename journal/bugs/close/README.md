@@ -42,6 +42,7 @@
 - [A debtor could make the close skip its debt](pay-due-request-id.md)
 - [`--pay-due` spent its limit of payments on split funds](pay-due-split-funds.md)
 - [A statement omitted the first second of retained history](retained-second-without-index.md)
+- [A paying close stalled writes near the limit](rounds-stall-writes.md) (known issue)
 - [A schedule in a zone of one host never closed](schedule-host-zone.md)
 - [A day's `set_off_amount` included the intraday set-offs](set-off-total.md)
 - [A large statement never crossed a slow link](slow-statement-read.md)

@@ -104,7 +104,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	tasks.Go(func() { s.moveDaysPeriodically(ctx) })
 	cutOffs := make(chan struct{}, 1)
 	tasks.Go(func() {
-		closer := closing.NewCloser(s.partialEnvironment, s.name)
+		closer := closing.NewCloser(&roundSizer{Environment: s.partialEnvironment}, s.name)
 		closer.SetMover(s.mover)
 		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
 			wasAwaiting := closer.AwaitsTimeConfirmation()
