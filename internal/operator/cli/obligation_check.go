@@ -203,7 +203,7 @@ func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
 	})
 }
 
-// checkPosts passes each of rows to onResult, with the result that its post would have.
+// checkPosts passes each of rows to onResult, with the result that its last attempt would have.
 func (j *importJob) checkPosts(rows []*dayfile.Obligation, onResult func(*dayfile.Obligation, *pb.WriteResult)) error {
 	ctx, cancel := j.startStallTimeout()
 	defer cancel(nil)
@@ -213,6 +213,15 @@ func (j *importJob) checkPosts(rows []*dayfile.Obligation, onResult func(*dayfil
 			request.Obligations = append(request.Obligations, buildPost(row))
 		}
 		response, err := j.checkObligations(ctx, request)
+		hasNextAttempt := false
+		for _, result := range response.GetResults() {
+			if next := j.buildNextAttempt(request.Obligations[result.Index], result.Error); next != nil {
+				request.Obligations[result.Index], hasNextAttempt = next, true
+			}
+		}
+		if hasNextAttempt {
+			response, err = j.checkObligations(ctx, request)
+		}
 		if err != nil {
 			return fmt.Errorf("check the rows from row %d: %w", batch[0].Row, err)
 		}
@@ -243,7 +252,7 @@ func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 		case result.Error == nil && result.Duplicate:
 			j.summary.AlreadyPostedCount++
 		case result.Error == nil:
-		case result.Error.Code == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, j.resubmitsRejected && isRejectedApproval(result.Error):
+		case result.Error.Code == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:
 			j.summary.PendingApprovalCount++
 		default:
 			j.addRejection(row, result.Error)

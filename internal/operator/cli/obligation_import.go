@@ -282,8 +282,8 @@ func (j *importJob) postRound(
 		}
 		post := write.GetPost()
 		return writer.Send(ctx, write, func(result *pb.WriteResult) {
-			switch next := client.NewPostAttempt(post, result.Error); {
-			case next != nil && post.Attempt == 0 && (j.resubmitsRejected || !isRejectedApproval(result.Error)):
+			switch next := j.buildNextAttempt(post, result.Error); {
+			case next != nil:
 				j.attempts[row.Row], unanswered = next, append(unanswered, row)
 			case result.Error.GetRetryable():
 				if result.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
@@ -318,6 +318,14 @@ func (j *importJob) postRound(
 	})
 	err = cmp.Or(writer.Flush(ctx), err)
 	return
+}
+
+// buildNextAttempt returns the one new attempt that an import makes after rejection, or nil.
+func (j *importJob) buildNextAttempt(post *pb.PostObligationRequest, rejection *pb.Error) *pb.PostObligationRequest {
+	if rejection == nil || post.GetAttempt() != 0 || isRejectedApproval(rejection) && !j.resubmitsRejected {
+		return nil
+	}
+	return client.NewPostAttempt(post, rejection)
 }
 
 // errorValuePattern matches the quoted names, numbers and durations in which the errors of one kind differ.

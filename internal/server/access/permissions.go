@@ -89,6 +89,9 @@ func (c *Caller) SeesEverything() bool {
 // IsOperator reports whether the caller may write for every participant.
 func (c *Caller) IsOperator() bool { return c.Claims.Scope == auth.ScopeOperator }
 
+// IsDelegated reports whether another token has issued the caller's.
+func (c *Caller) IsDelegated() bool { return len(c.Claims.AncestorIDs) > 0 }
+
 // MayLockLegs reports whether the caller can be a participant's agent.
 func (c *Caller) MayLockLegs() bool { return c.Claims.GetPermissions()&permissionPost != 0 }
 

@@ -88,10 +88,12 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	case isOvertaking:
 		return newRejection(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
 			"an earlier write of the batch awaits a second operator on ledger=%d; this one depends on it, so repeat it after the decision", l.config.ID)
-	case l.isActorDelegated:
-		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
-	case l.approvals.GetCount() >= maxPendingApprovals:
-		return l.rejectAtApprovalLimit(command)
+	}
+	if rejection := l.checkNewApproval(l.isActorDelegated); rejection.GetRetryable() {
+		return &pb.LedgerResult{Error: rejection}
+	} else if rejection != nil {
+		// A final error becomes the verdict of command.
+		return l.applyStoredWrite(command, rejection)
 	}
 	approval.Id = l.getApprovalID(command)
 	approval.Ledger, approval.State, approval.Requester, approval.RequestedAtMs =
@@ -118,14 +120,19 @@ func (l *Ledger) checkPendingID(command *pb.LedgerCommand) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "an operator's write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
 }
 
-// rejectAtApprovalLimit stores its final error as the verdict of command, as clients expect of LIMIT_REACHED.
-func (l *Ledger) rejectAtApprovalLimit(command *pb.LedgerCommand) *pb.LedgerResult {
+// checkNewApproval returns nil if the ledger would store a write that needs an approval.
+func (l *Ledger) checkNewApproval(isDelegated bool) *pb.Error {
 	const format = "ledger=%d has its maximum of %d writes that await an approval"
-	if l.version < machine.VersionFinalApprovalLimit {
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED, format, l.config.ID, maxPendingApprovals)
+	switch {
+	case isDelegated:
+		return newDelegationError("send a write above the approval threshold")
+	case l.approvals.GetCount() < maxPendingApprovals:
+		return nil
+	case l.version < machine.VersionFinalApprovalLimit:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, format, l.config.ID, maxPendingApprovals)
 	}
-	return l.applyStoredWrite(command, pb.NewError(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
-		format+"; decide some, and then send this one as a new write", l.config.ID, maxPendingApprovals))
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_LIMIT_REACHED,
+		format+"; decide some, and then send this one as a new write", l.config.ID, maxPendingApprovals)
 }
 
 // findVoidApproval returns the pending approval of a void of the withdrawal that decision names, or nil. decision may be nil.

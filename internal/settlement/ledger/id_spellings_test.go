@@ -104,3 +104,39 @@ func TestOperatorsCheckConflictsWithAPendingPost(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckOfAPostHasTheResultOfItsWrite(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint8{machine.VersionGuardTable - 1, machine.VersionGuardTable} {
+		for _, state := range []string{"new", "pending", "rejected"} {
+			for flags := range 1 << 5 {
+				isMember, isDelegated, isSuspended, isLarge, hasRejection := flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
+				f := newFundedFixtureInVersion(t, version)
+				sender, post := f.asOperator("olga"), &pb.PostCommand{Debtor: "alice", Id: "debt", Creditor: "bob", Amount: 50}
+				sender.expectWrite(buildThreshold(10), codeSuccess)
+				if state != "new" {
+					id := sender.expectWrite(post, codeApprovalPending).Approval.Id
+					if state == "rejected" {
+						f.asOperator("pavel").decideApproval(id, pb.ApprovalRejected, codeSuccess)
+					}
+				} else if !isLarge {
+					post.Amount = 10
+				}
+				if isSuspended {
+					f.requireAccepted(&pb.ConfigureAccountCommand{Participant: "alice", Suspended: new(true), RequestId: f.newRequestID()})
+				}
+				if isMember {
+					sender = f.asMember("alice")
+				}
+				if sender.header.IsDelegated = isDelegated; hasRejection {
+					post.Rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the creditor is no member")
+				}
+				query := &pb.PostsQuery{Posts: []*pb.PostCommand{post}, IsByOperator: !isMember, IsDelegated: isDelegated}
+				checked := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}).PostResults[0].Error
+				if written := sender.sendWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}}).Error; checked.GetCode() != written.GetCode() {
+					t.Errorf("version=%d, state=%s and flags=%05b: the check has error=%v, expected %v", version, state, flags, checked, written)
+				}
+			}
+		}
+	}
+}

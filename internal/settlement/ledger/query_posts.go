@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
@@ -9,7 +11,7 @@ import (
 )
 
 // checkPosts gives each post the result that a new attempt of it would have now. It checks each one by itself.
-// An otherwise valid attempt whose approval was rejected gets that rejection.
+// An attempt whose approval was rejected gets that rejection.
 func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) historyStep {
 	if query.ResolvesIds {
 		return l.resolveIDs(query, result)
@@ -17,7 +19,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
 	// unopenedIndexes lists the posts whose IDs may be those of deferred or closed obligations.
 	var unopenedIndexes []int
-	needsApproval := make([]bool, len(query.Posts))
+	pendingError := pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, "the post would await a second operator on ledger=%d", l.config.ID)
 	var pendingDigests map[[2]string]uint64
 	if query.IsByOperator || l.version >= machine.VersionPendingIDs {
 		pendingDigests = l.listPendingPosts()
@@ -30,18 +32,24 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			continue
 		}
 		unopenedIndexes = append(unopenedIndexes, index)
-		result.PostResults[index] = &pb.LedgerResult{Error: message.Rejection}
-		if digest, isPending := pendingDigests[[2]string{post.Debtor, post.ID}]; isPending && digest != computePostDigest(&post) {
-			result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		// The cases have the order of applyOperatorWrite, which leaves a post's own checks to its approval.
+		var err *pb.Error
+		switch digest, isPending := pendingDigests[[2]string{post.Debtor, post.ID}]; {
+		case isPending && digest != computePostDigest(&post):
+			err = pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 				"a write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
-		} else if message.Rejection == nil {
-			result.PostResults[index].Error = l.checkNewPost(&post).GetError()
+		case isPending && query.IsByOperator && (message.Rejection == nil || l.version >= machine.VersionGuardTable):
+			err = pendingError
+		case message.Rejection != nil:
+			err = message.Rejection
+		case query.IsByOperator && l.needsPostApproval(&post):
+			err = cmp.Or(l.checkNewApproval(query.IsDelegated), pendingError)
+		default:
+			if err = l.checkNewPost(&post).GetError(); err == nil && debtor != compact.None {
+				err = l.rejectNewDebt(&post, debtor).GetError()
+			}
 		}
-		if result.PostResults[index].Error == nil && debtor != compact.None {
-			result.PostResults[index].Error = l.rejectNewDebt(&post, debtor).GetError()
-		}
-		_, isPending := pendingDigests[[2]string{post.Debtor, post.ID}]
-		needsApproval[index] = query.IsByOperator && (isPending || l.needsPostApproval(&post))
+		result.PostResults[index] = &pb.LedgerResult{Error: err}
 	}
 	ledgerID, lookup := l.config.ID, l.captureDeferred()
 	return func(history machine.HistoryReader) error {
@@ -63,7 +71,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			}
 			switch state := getClosedState(record); {
 			case state == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
-				if pb.ErrorCode(record.Verdict) != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED || result.PostResults[index].Error != nil {
+				if pb.ErrorCode(record.Verdict) != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 					continue
 				}
 				if repeated := repeatRejectedPost(ledgerID, &post, record); repeated.GetDuplicate() {
@@ -74,11 +82,6 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 			default:
 				result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 					"id=%q of debtor=%q has closed on ledger=%d with other fields", post.ID, post.Debtor, ledgerID)
-			}
-		}
-		for index, answer := range result.PostResults {
-			if needsApproval[index] && answer.Error == nil && !answer.Duplicate {
-				answer.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING, "the post would await a second operator on ledger=%d", ledgerID)
 			}
 		}
 		return acceptRestoredPosts(history, ledgerID, query.Posts, result.PostResults)

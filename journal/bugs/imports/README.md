@@ -4,6 +4,7 @@
 - [A statement's debits were deposited, and its credits skipped](bank-statement-directions.md)
 - [An import with `--disable-check id-format` posted its earlier rows again](disabled-check-posts-twice.md)
 - [A dry run counted the addition of a look-alike as applied](dry-run-accepts-lookalike.md)
+- [A dry run misreported rows above the approval threshold](dry-run-misreports-approvals.md)
 - [A dry run did not count the rows that need an approval](dry-run-misses-approvals.md)
 - [A dry run omitted a row whose approval was rejected](dry-run-omits-rejected-approval.md)
 - [The Python example misread files, and exited 0](example-misreads-files.md)

@@ -51,7 +51,7 @@ func (s *Service) CheckObligations(
 	}
 	errors := concurrent.MapItems(s.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		query := &queries[ledger.Number-1]
-		query.ResolvesIds, query.IsByOperator = request.ResolvesIds, client.IsOperator()
+		query.ResolvesIds, query.IsByOperator, query.IsDelegated = request.ResolvesIds, client.IsOperator(), client.IsDelegated()
 		return checkPosts(ctx, ledger, query, ledgerResults[ledger.Number-1], response.ResolvedIds)
 	})
 	if err := apierror.GetFirst(errors...); err != nil {

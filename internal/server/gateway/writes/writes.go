@@ -245,7 +245,7 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	part := &p.parts[routed.ledger-1]
 	if part.batch == nil {
 		header := wire.BatchHeader{
-			IsOrdered: p.isOrdered, IsDelegated: len(p.client.Claims.AncestorIDs) > 0, RevocationSequence: part.revocationSequence,
+			IsOrdered: p.isOrdered, IsDelegated: p.client.IsDelegated(), RevocationSequence: part.revocationSequence,
 		}
 		buffer := make([]byte, usualPostBytes*(part.expectedCount+2))
 		part.batch = wire.StartClientWrites(buffer, header, p.client.GetActor())

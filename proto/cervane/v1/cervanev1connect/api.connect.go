@@ -281,7 +281,7 @@ type ClearingServiceClient interface {
 	PostObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
 	// Returns for each debt the result that a new attempt to post it would have now, and changes nothing.
 	// Each debt is checked by itself, against the members and its ledger.
-	// An otherwise valid attempt whose approval was rejected gets that rejection, with its next_attempt.
+	// An attempt whose approval was rejected gets that rejection, with its next_attempt.
 	CheckObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
 	// Changes the total or the value date of an open obligation.
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
@@ -1769,7 +1769,7 @@ type ClearingServiceHandler interface {
 	PostObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
 	// Returns for each debt the result that a new attempt to post it would have now, and changes nothing.
 	// Each debt is checked by itself, against the members and its ledger.
-	// An otherwise valid attempt whose approval was rejected gets that rejection, with its next_attempt.
+	// An attempt whose approval was rejected gets that rejection, with its next_attempt.
 	CheckObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
 	// Changes the total or the value date of an open obligation.
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
