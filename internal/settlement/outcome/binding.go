@@ -67,21 +67,21 @@ func (t *Tracker) getBinding(pending *waiter) binding {
 	return pending.binding
 }
 
-// isConflict reports whether a waiter's submission is answered with ID_CONFLICT.
+// isConflict reports whether a waiter's submission is answered with ID_CONFLICT, once isConflictFinal is true.
 func (d *derivation) isConflict() bool {
-	// One of its ledgers without an attempt proves that the submission has never had every leg locked.
-	hasOwnView := len(selectViews(d.views, d.ledgers)) > 0
 	switch {
 	case d.isUsed:
 		return false
 	case d.cycle.GetStatus().IsFinal():
 		// The record alone does not keep a shard that has lost or expired the ID from starting this content. A marker does.
 		return d.hasConflictRecord
-	case d.binding == bindingLost || d.binding == bindingOtherInFlight:
-		return hasOwnView
 	}
-	return d.hasRival || d.binding == bindingOther
+	// Only its own ledgers can exclude that the submission has had every leg locked, or a gateway's refusal.
+	return (d.hasRival || d.binding.isConflict()) && len(selectViews(d.views, d.ledgers)) > 0
 }
+
+// isConflictFinal reports whether a repetition of a conflict gets ID_CONFLICT too, also without the shard.
+func (d *derivation) isConflictFinal() bool { return d.hasConflictRecord || d.lacksConflictRecords }
 
 func (t *Tracker) answerConflict(pending *waiter) {
 	now := t.environment.GetTime()

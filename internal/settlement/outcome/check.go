@@ -39,7 +39,7 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	if due = slices.DeleteFunc(due, func(pending *waiter) bool { return now.Before(pending.refusalDueAt) }); len(due) == 0 {
 		return
 	}
-	ledgers := &ledgerRound{timeout: queryTimeout, ledgers: t.listReachableLedgers(ctx)}
+	ledgers := t.probeLedgers(ctx)
 	chunks := t.chunkForLedgers(ctx, ledgers, due)
 	var unrecorded unrecordedSettlements
 	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
@@ -160,6 +160,7 @@ func (t *Tracker) checkWithLedgers(
 	derivations := make([]*derivation, len(waiters))
 	for index, pending := range waiters {
 		derivations[index] = t.newDerivation(pending)
+		derivations[index].lacksConflictRecords = ledgers.lacksConflictRecords
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
 	cycles := make([]*pb.Cycle, len(waiters))
@@ -177,7 +178,7 @@ func (t *Tracker) checkWithLedgers(
 }
 
 func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
-	if derived.isConflict() {
+	if derived.isConflict() && derived.isConflictFinal() {
 		t.answerConflict(pending)
 		return
 	}

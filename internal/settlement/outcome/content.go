@@ -27,6 +27,8 @@ type contentQuery struct {
 	hasRival bool
 	// hasConflictRecord is true once a ledger has shown a pb.ConflictRecord of this content.
 	hasConflictRecord bool
+	// lacksConflictRecords is that of the ledgerRound.
+	lacksConflictRecords bool
 }
 
 // deriveContent returns the state of the waiter's submission, or nil, and views without the attempts of other content.

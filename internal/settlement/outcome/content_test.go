@@ -52,8 +52,14 @@ func TestReuseOfASettledIDIsAConflict(t *testing.T) {
 				g.requireAnswer(reuse, answerConflict)
 				newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
 				newIsolatedGateway(t, cluster).requireAnswer(original, answerSettled)
+				// The shard alone cannot exclude that a gateway has refused the reuse.
 				g.unreachableLedgers = []uint32{1, 2, 3, 4}
-				g.requireAnswer(reuse, answerConflict)
+				received := g.startSubmissions(reuse)
+				if g.runFor(10 * time.Second); len(received.results) > 0 {
+					t.Fatalf("result={%v} without any ledger, expected none", received.results[0])
+				}
+				g.unreachableLedgers = nil
+				require.NoError(t, compareAnswers(answerConflict, describeResult(g.waitForAnswer(received))))
 			})
 		})
 	}
@@ -103,6 +109,39 @@ func TestConflictRecordAndConcurrentMarkerGiveOneAnswer(t *testing.T) {
 	connected.requireAnswer(original, answerSettled)
 	connected.runBeforeMarkers(func() { newIsolatedGateway(t, cluster, 1, 2).requireAnswer(reuse, answerDerivedRefusal) })
 	connected.requireAnswer(reuse, answerDerivedRefusal)
+}
+
+func TestRefusedReuseGetsNoConflictWithoutItsLedgers(t *testing.T) {
+	t.Parallel()
+	runInVersions(t, func(t *testing.T, cluster *sim.Cluster) {
+		original, reuse := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4)
+		newGateway(t, cluster).requireAnswer(original, answerSettled)
+		newIsolatedGateway(t, cluster, 1, 2).requireAnswer(reuse, answerDerivedRefusal)
+		for _, g := range []*gateway{newGateway(t, cluster), newIsolatedGateway(t, cluster)} {
+			g.unreachableLedgers = []uint32{3, 4}
+			received := g.startSubmissions(reuse)
+			g.runFor(10 * time.Second)
+			g.unreachableLedgers = nil
+			require.NoError(t, compareAnswers(answerDerivedRefusal, describeResult(g.waitForAnswer(received))))
+		}
+		g := newGateway(t, cluster)
+		g.unreachableLedgers = []uint32{3, 4}
+		g.requireAnswer(reuse, answerUnavailable)
+	})
+}
+
+// The gateway's first writes fail, although the ledgers answer its queries.
+func TestConflictAwaitsItsRecord(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	original, reuse, g := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4), newGateway(t, cluster)
+	g.requireAnswer(original, answerSettled)
+	received := g.startSubmissions(reuse)
+	g.areLedgerCommandsLost = true
+	g.runFor(5 * time.Second)
+	g.areLedgerCommandsLost = false
+	require.NoError(t, compareAnswers(answerConflict, describeResult(g.waitForAnswer(received))))
+	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(reuse, answerConflict)
 }
 
 func TestConflictNamesTheDifferingField(t *testing.T) {

@@ -33,6 +33,8 @@ type gateway struct {
 	role               machine.Role
 	isShardUnreachable bool
 	unreachableLedgers []uint32
+	// areLedgerCommandsLost leaves the queries unaffected.
+	areLedgerCommandsLost bool
 	// beforeCall, if set, receives each query and each list of ledger commands.
 	beforeCall func(message any)
 	// unanswered holds the callbacks of the requests that an unreachable shard has not received.
@@ -95,7 +97,7 @@ func (g *gateway) QueryShard(
 
 func (g *gateway) ExecuteOnLedger(_ context.Context, ledger uint32, commands []*pb.LedgerCommand, _ time.Duration) {
 	g.beforeCall(commands)
-	if !slices.Contains(g.unreachableLedgers, ledger) {
+	if !slices.Contains(g.unreachableLedgers, ledger) && !g.areLedgerCommandsLost {
 		g.cluster.GetLedger(ledger).Execute(g.role, commands...)
 	}
 }

@@ -12,6 +12,8 @@ import (
 // ledgerRound is a series of queries to some ledgers, which waits for a failed one only once.
 type ledgerRound struct {
 	timeout time.Duration
+	// lacksConflictRecords is true if probeLedgers has found a ledger that stores no pb.ConflictRecord.
+	lacksConflictRecords bool
 
 	mutex sync.Mutex
 	// ledgers is replaced, never modified.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -74,14 +75,17 @@ func (r *Resolver) queryLedgers(
 	return results
 }
 
-func (r *Resolver) listReachableLedgers(ctx context.Context) (reachable []uint32) {
+// probeLedgers returns a round of the ledgers that answer.
+func (r *Resolver) probeLedgers(ctx context.Context) *ledgerRound {
+	round := &ledgerRound{timeout: queryTimeout}
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
 	for index, result := range r.queryLedgers(ctx, r.ledgers, query, probeTimeout) {
 		if result != nil {
-			reachable = append(reachable, r.ledgers[index])
+			round.ledgers = append(round.ledgers, r.ledgers[index])
+			round.lacksConflictRecords = round.lacksConflictRecords || result.Version < machine.VersionConflictRecords
 		}
 	}
-	return reachable
+	return round
 }
 
 // queryCycles returns nil if shard does not answer within timeout.

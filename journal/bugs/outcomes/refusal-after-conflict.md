@@ -25,3 +25,17 @@ That is the [proved case](one-id-two-verdicts.md#what-no-protocol-can-fix), with
 without the shard and without one ledger reports `REFUSED`, while another, which has read before that marker, records the conflict on the second ledger. Neither answer moves money.
 
 **Tests.** `TestConflictWithAGatewaysRefusalIsRepeatedWithoutTheShard`, `TestConflictIsRepeatedWithoutAnyGroupOfTheFirstUse` and `TestConflictRecordAndConcurrentMarkerGiveOneAnswer`.
+
+## A conflict without its record
+
+**Found by** an independent test, in which a `REFUSED` reuse got `ID_CONFLICT` while its ledgers were paused, and `REFUSED` again afterwards. A recorded load on starved gateways showed the other order, once in each of two runs.
+
+**Cause.** The model reports a conflict only once one of the content's ledgers has its record. The code did so after one attempt to write it, and also if none of those ledgers had answered.
+
+**Fix.** A gateway answers `ID_CONFLICT` only after it has read the record on one of the content's own ledgers. A ledger of version 6 stores none, so there its answer suffices.
+
+**Not built.** Storing the record on another ledger would keep the answer prompt, but would rename a refusal that the unreachable ledgers hold.
+
+**Cost.** A reuse waits while all of its own ledgers are unreachable, and is `UNAVAILABLE` at the outcome's bound. `TestReuseOfASettledIDIsAConflict` had required the conflict there, but that gateway sees the same as in the bug.
+
+**Tests.** `TestRefusedReuseGetsNoConflictWithoutItsLedgers` and `TestConflictAwaitsItsRecord`.
