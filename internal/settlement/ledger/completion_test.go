@@ -407,6 +407,18 @@ func TestLostChangesAreRepeatedAfterALegHasClosedTheirDebt(t *testing.T) {
 	}
 }
 
+func TestRepeatedConfirmationKeepsItsIDUntilItsWithdrawalIsRepeated(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	for _, expected := range []pb.ErrorCode{codePaymentsSuspended, codeSuccess} {
+		f.expectCode(buildWithdrawal("lost", 80), expected)
+		decision := &pb.DecideWithdrawalRequest{RequestId: "confirm", Participant: "alice", Id: "lost", State: pb.WithdrawalConfirmed}
+		f.asOperator("olga").expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_DecideWithdrawal{DecideWithdrawal: decision}}, expected)
+		f.requireAccepted(finishCompletion)
+	}
+}
+
 func TestOperatorRepeatsTheVoidThatFundsAWaitingLeg(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

@@ -91,9 +91,9 @@ func (l *Ledger) checkDebtPaymentAllowed(debtor string) *pb.LedgerResult {
 }
 
 // checkDecisionAllowed refuses to void a withdrawal whose confirmation may be lost, unless a waiting leg needs its funds.
-// A confirmation moves no money.
+// A confirmation moves no money, but waits like the repetition of its withdrawal, so that its ID stays unused.
 func (l *Ledger) checkDecisionAllowed(command *pb.DecideWithdrawalRequest) *pb.LedgerResult {
-	if command.State == pb.WithdrawalConfirmed && l.version >= machine.VersionStatedPayouts {
+	if command.State == pb.WithdrawalConfirmed && l.version >= machine.VersionStatedPayouts && l.findWithdrawal(command.Participant, command.Id) != nil {
 		return nil
 	}
 	if l.admitsFundingPayments() && l.lacksAwaitedFunds(command.Participant) && l.findWithdrawal(command.Participant, command.Id) != nil {

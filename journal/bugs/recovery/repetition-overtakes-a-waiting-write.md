@@ -14,6 +14,11 @@ The search repeats, for up to 16 rounds, with the cycles that found no parties f
 
 **Tests.** `TestRepeatedCancellationDoesNotOvertakeAWaitingPayment`, `TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother`.
 
+## A withdrawal's confirmation
+
+The same check saw repeated confirmations get a stored `NOT_FOUND` while their withdrawals were deferred, so a paid withdrawal stayed pending. In a recovery, the confirmation of an unknown withdrawal now waits too.
+It costs one look-up. `TestRepeatedConfirmationKeepsItsIDUntilItsWithdrawalIsRepeated`.
+
 ## Still open
 
 A guess is paid at once, so one from an earlier run, before every post was repeated, can still take another cycle's debt. A further debt of that pair then completes the cycle.
