@@ -34,3 +34,27 @@ Every node now sets Go's memory limit to its size plus a quarter of what is avai
 
 A forward-dated debt takes 8 bytes now and 250 to 1,300 when it is due. Holding back its release would make a close's payments depend on a machine's
 memory. Each replica reports that future need instead, and the gateway sums it for each host.
+
+## Under a cap
+
+Real processes on four cores took writes until they were refused. A script supplied the cgroup's files from the sum of their anonymous memory, and killed the largest
+node above the cap, so no kernel's limit was tried. Each row is one run, with two ledgers of three replicas and two finders unless it says otherwise. Sizes are in MiB.
+
+| Writes | Cap | Accepted | Then | Peak |
+|---|---|---|---|---|
+| Debts, before the change | 3,072 | 2,330,000 | | A replica was killed |
+| Debts | 3,072 | 1,570,000 | Restarts, a snapshot's installation, a paying close, 400,000 cancellations | 2,685 |
+| Debts | 7,168 | 5,300,000 | The same without the installation; posts resumed after the cancellations | 5,894 |
+| Debts, without finders | 6,144 | 6,420,000 | An installation, from 1,365 to 1,579 in that replica | 4,903 |
+| Debts with the longest IDs and references | 4,096 | 560,000 | Restarts, a paying close | 3,119 |
+| Forward-dated debts | 3,072 | 960,000 | Their value date, from 837 | 2,130 |
+| Members with an account | 3,072 | 633,000 | Restarts, an installation, a close | 2,508 |
+| Trades | 3,072 | Under 990,000 | Restarts, a paying close | 2,611 |
+| Debts on 64 ledgers of one replica | 8,192 | Until a finder was short | | 5,953 |
+| Debts on one replica, without finders | 10,240 | 24,940,000, near the ledger's limit | A restart | 4,944 |
+
+Those 64 ledgers take 4 GiB while idle, and lost nodes under a cap of that size before any post. The limits of 150 million forward-dated debts and 5 million accounts were not reached.
+
+`bench idle` took 0.6, 0.6 and 0.7 cores before, and 0.6, 0.7 and 0.7 after.
+
+One machine on which another program takes the memory now stops the posts of every ledger that has a replica there, until the operator frees or drains it.
