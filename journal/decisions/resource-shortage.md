@@ -18,7 +18,10 @@ affected ledger, and the ledger refuses whatever would add a record to its memor
 | A flag in the logged batch | Chosen. Replicas stay equal, and no state is added. Refused posts still pass through the log. |
 
 The error is the retryable `OVERLOADED`. `LIMIT_REACHED` must be stored, which grows the state, and a burst that netting absorbs seconds later would need new attempts.
-One short node suffices, because its loss leaves the group without a spare. A silent node's report holds for 30 s, so a dead one stops nothing.
+Growth is refused only if a group could not serve without its short nodes: a replicated one needs a majority, the finders one, and no ledger needs its log archive.
+At first one node that was short of memory sufficed, so another program on one machine stopped every ledger. The price is that a machine with more nodes than its peers can run out of memory first.
+An independent test found that the refusal of a new account also returned a member's deposit in a vault, so attestations ignore a shortage (`TestShortageReturnsNoDepositOfAVault`).
+A silent node's report holds for 30 s, so a dead one stops nothing.
 
 ## The signal
 

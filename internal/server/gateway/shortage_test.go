@@ -22,6 +22,7 @@ func TestNodeThatIsShortOfMemoryStopsOnlyGrowth(t *testing.T) {
 	var refused *pb.PostObligationRequest
 	waitForRefusal := func(ledger uint32, id config.NodeID) {
 		f.SetAvailableMemory(id, 100)
+		f.SetAvailableMemory(config.NodeID{Role: id.Role, Group: id.Group, Member: id.Member + 1}, 100)
 		postCount := 0
 		clustertest.WaitUntil(t, func() error {
 			postCount++
@@ -35,7 +36,7 @@ func TestNodeThatIsShortOfMemoryStopsOnlyGrowth(t *testing.T) {
 		})
 	}
 
-	replicaID := config.NodeID{Role: config.RoleLedger, Group: 1, Member: 3}
+	replicaID := config.NodeID{Role: config.RoleLedger, Group: 1, Member: 2}
 	waitForRefusal(1, replicaID)
 	payment := &pb.Write{Kind: &pb.Write_Pay{Pay: &pb.PayObligationRequest{Ledger: 1, Debtor: "alice", Id: "paid", InFull: true, RequestId: "pay"}}}
 	f.ApplyWrites(t, payment, apitest.NewCancellation(1, "alice", "cancelled", "cancel"), apitest.NewPost(2, "alice", "other", "bob", 1),

@@ -2,11 +2,8 @@ package shortage
 
 import (
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
-
-	"github.com/cervane/cervane/internal/server/config"
 )
 
 const (
@@ -54,20 +51,4 @@ func GetExpiry(isDiskShort bool) time.Time {
 		return time.Now()
 	}
 	return time.Now().Add(-obsoleteDataRetention)
-}
-
-// hasMajorityWithDiskSpace reports whether a majority of the group of id answers, and is not short of disk space. One
-// full disk is then a fault like any other, which stops no writes. The caller holds w.mutex.
-func (w *Watcher) hasMajorityWithDiskSpace(id config.NodeID) bool {
-	replicaCount, healthyCount := 0, 0
-	for _, node := range w.getCluster().Nodes {
-		if node.ID.Role != id.Role || node.ID.Group != id.Group {
-			continue
-		}
-		replicaCount++
-		if report := w.reports[node.ID]; report != nil && !slices.Contains(report.Resources, ResourceDisk) {
-			healthyCount++
-		}
-	}
-	return 2*healthyCount > replicaCount
 }

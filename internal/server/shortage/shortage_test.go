@@ -129,21 +129,29 @@ func TestReportOfASilentNodeExpires(t *testing.T) {
 	})
 }
 
-func TestDiskSpaceStopsWritesOnlyWithoutAHealthyMajority(t *testing.T) {
+func TestShortageStopsWritesOnlyIfItsGroupCouldNotServeWithoutTheShortNodes(t *testing.T) {
 	t.Parallel()
-	reports := map[rune]*pb.ShortageReport{'h': {}, 's': {Resources: []string{ResourceDisk}}}
-	// Each replica is healthy, short or unknown.
-	for replicas, isRefused := range map[string]bool{"hhs": false, "huu": false, "hss": true, "hus": true} {
-		var nodes []config.Node
-		for index := range replicas {
-			nodes = append(nodes, config.Node{ID: config.NodeID{Role: config.RoleLedger, Group: 1, Member: uint32(index + 1)}})
-		}
-		watcher := newTestWatcher(nil, nodes...)
-		for index, letter := range replicas {
-			watcher.storeReport(nodes[index].ID, reports[letter])
-		}
-		if cause := watcher.GetCause(1); (cause != "") != isRefused {
-			t.Errorf("replicas=%s: cause=%q, expected is_refused=%t", replicas, cause, isRefused)
+	reports := map[rune]*pb.ShortageReport{
+		'h': {}, 'd': {Resources: []string{ResourceDisk}}, 'm': {Resources: []string{ResourceMemory}}, 'c': {Resources: []string{ResourceCPU}},
+	}
+	// Each node is healthy, unknown, or short of the resource with its letter.
+	for role, cases := range map[config.Role]map[string]bool{
+		config.RoleLedger:  {"hhd": false, "hhm": false, "huu": false, "hdd": true, "hdm": true, "hud": true, "hum": true, "hhc": true},
+		config.RoleFinder:  {"hm": false, "um": true, "mm": true},
+		config.RoleArchive: {"m": false, "d": false},
+	} {
+		for letters, isRefused := range cases {
+			var nodes []config.Node
+			for index := range letters {
+				nodes = append(nodes, config.Node{ID: config.NodeID{Role: role, Group: 1, Member: uint32(index + 1)}})
+			}
+			watcher := newTestWatcher(nil, nodes...)
+			for index, letter := range letters {
+				watcher.storeReport(nodes[index].ID, reports[letter])
+			}
+			if cause := watcher.GetCause(1); (cause != "") != isRefused {
+				t.Errorf("role=%s with nodes=%s has cause=%q, expected is_refused=%t", role, letters, cause, isRefused)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -112,21 +113,16 @@ func (w *Watcher) storeReport(id config.NodeID, report *pb.ShortageReport) {
 // publishCauses needs w.mutex.
 func (w *Watcher) publishCauses() {
 	nodes := w.getCluster().Nodes
-	deferredBytes := w.sumDeferredBytes(nodes)
+	shortages := w.describeShortages(nodes)
 	causes, counts := &causeTable{}, map[string]int{ResourceMemory: 0, ResourceDisk: 0, ResourceCPU: 0}
 	for _, node := range nodes {
-		report, cause := w.reports[node.ID], ""
-		for _, resource := range report.GetResources() {
-			if resource == ResourceDisk && w.hasMajorityWithDiskSpace(node.ID) {
-				continue
+		cause := ""
+		for _, resource := range slices.Sorted(maps.Keys(shortages[node.ID])) {
+			// Only fewer writes bound the backlog of a slow replica.
+			if resource == ResourceCPU || !w.canLoseShortNodes(nodes, shortages, node.ID) {
+				cause = shortages[node.ID][resource]
+				counts[resource]++
 			}
-			cause = fmt.Sprintf("node=%s is short of resource=%s", node.ID, resource)
-			counts[resource]++
-		}
-		if report != nil && report.SpareMemoryBytes != nil && deferredBytes[node.GetHost()] > *report.SpareMemoryBytes &&
-			!slices.Contains(report.Resources, ResourceMemory) {
-			cause = fmt.Sprintf("node=%s would be short of resource=%s once the forward-dated debts are due", node.ID, ResourceMemory)
-			counts[ResourceMemory]++
 		}
 		affected := causes[:]
 		if node.ID.Role == config.RoleLedger {
@@ -145,6 +141,38 @@ func (w *Watcher) publishCauses() {
 			break
 		}
 	}
+}
+
+// describeShortages returns the causes of each node by resource.
+func (w *Watcher) describeShortages(nodes []config.Node) map[config.NodeID]map[string]string {
+	shortages, deferredBytes := map[config.NodeID]map[string]string{}, w.sumDeferredBytes(nodes)
+	for _, node := range nodes {
+		report, causes := w.reports[node.ID], map[string]string{}
+		if report != nil && report.SpareMemoryBytes != nil && deferredBytes[node.GetHost()] > *report.SpareMemoryBytes {
+			causes[ResourceMemory] = fmt.Sprintf("node=%s would be short of resource=%s once the forward-dated debts are due", node.ID, ResourceMemory)
+		}
+		for _, resource := range report.GetResources() {
+			causes[resource] = fmt.Sprintf("node=%s is short of resource=%s", node.ID, resource)
+		}
+		shortages[node.ID] = causes
+	}
+	return shortages
+}
+
+// canLoseShortNodes reports whether the peers of id that answer and have no shortage can serve alone. One short machine
+// is then a fault like any other, which stops no writes.
+func (w *Watcher) canLoseShortNodes(nodes []config.Node, shortages map[config.NodeID]map[string]string, id config.NodeID) bool {
+	peerCount, healthyCount := 0, 0
+	for _, node := range nodes {
+		if node.ID.Role != id.Role || node.ID.Group != id.Group {
+			continue
+		}
+		if peerCount++; w.reports[node.ID] != nil && len(shortages[node.ID]) == 0 {
+			healthyCount++
+		}
+	}
+	// A group commits without its log archive, and one finder suffices.
+	return id.Role == config.RoleArchive || id.Role == config.RoleFinder && healthyCount > 0 || 2*healthyCount > peerCount
 }
 
 // sumDeferredBytes returns, by host, the memory that its nodes will need for the deferred obligations of all ledgers.

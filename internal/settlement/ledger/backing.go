@@ -163,6 +163,9 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	// The effects are the cluster's own, not those of the attestor that came second.
 	defer l.setActor(l.actor)
 	l.setActor(wire.Actor{})
+	// The vault already has each deposit, so the refusal of a new account would return a member's.
+	defer func(hasShortage bool) { l.hasShortage = hasShortage }(l.hasShortage)
+	l.hasShortage = false
 	isFirstIncarnation := l.startsFirstIncarnation(command.Events)
 	for _, event := range command.Events {
 		// A lost incarnation may have had that member, and paid its deposit out.

@@ -47,6 +47,21 @@ func TestShortageRefusesOnlyNewRecords(t *testing.T) {
 	}
 }
 
+func TestShortageReturnsNoDepositOfAVault(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	for _, name := range []string{"a", "b"} {
+		attestor := f.asMember(name)
+		attestor.header.HasShortage = true
+		attestor.attestEvent(&pb.ChainEvent{Sequence: 2, Participant: "erin", Deposit: 7}, codeSuccess)
+	}
+	if backing := f.readBacking(0).Backing; backing.OrderedTotal != 0 || backing.OutstandingTotal != 7 {
+		t.Errorf("backing={%v}, expected a credit of 7", backing)
+	}
+}
+
 func TestShortageHasTheSameEffectWithWorkers(t *testing.T) {
 	t.Parallel()
 	const postCount = 2000

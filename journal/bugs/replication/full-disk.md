@@ -23,7 +23,7 @@ and data from another cluster ID or without a mark of its origin.
 
 **Rejected.** Blocking the failed write until space returns: a leader would hang instead of stopping, and a failed sync cannot be repeated. Moving the nodes with their data, as a drain does: that needs a node that is ready.
 
-**Tests.** `TestClusterOutlastsFullDisks` runs machines on real file systems of 512 MiB, and is skipped without the right to mount. `TestNodeWithAFullDiskKeepsRunning`, `TestDiskSpaceStopsWritesOnlyWithoutAHealthyMajority`,
+**Tests.** `TestClusterOutlastsFullDisks` runs machines on real file systems of 512 MiB, and is skipped without the right to mount. `TestNodeWithAFullDiskKeepsRunning`, `TestShortageStopsWritesOnlyIfItsGroupCouldNotServeWithoutTheShortNodes`,
 `TestOnlyExpiredDataOfIntactGroupsIsDeleted`, `TestGroupThatMayNeedRetiredDataIsNotIntact` and `TestOnlyAnExpiredQuarantineOfDamagedFilesIsDeletedInAnIntactGroup`.
 
 **Cost.** Up to 2 GiB of each disk, plus three times a replica's state, take no new debts. Each replica makes two `statfs` calls a second.
