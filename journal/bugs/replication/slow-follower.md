@@ -1,6 +1,6 @@
 # A very slow follower stays behind
 
-**Found** in the project's own records. It is open: the follower stays behind, but its log is bounded.
+**Found** in the project's own records. It is open: the follower stays behind, and only its disk is a hard bound on its log.
 
 **Symptom.** A follower that applied entries at under half of the log's rate fell behind without a bound, and was not ready. One above half made its leader refuse work.
 
@@ -25,6 +25,12 @@ A follower that counts for commits must store every entry. Its log is therefore 
 The bound is the disk's free space, and at least 128 MiB: a backlog may take half of what it found. Above it, the replica reports a [shortage](../../decisions/resource-shortage.md) of `cpu`, and the gateways refuse new debts with its name.
 It goes on storing and voting, so a failover is as before. A replica that is slower still, or hung, asks for nothing. It counts for commits until [its disk is full](full-disk.md), and a spare then replaces it.
 
-**Cost.** Beyond the bound, one slow follower sets the pace of new debts again. One that is too slow causes about 16 s of refusals first, by the constants.
+**Cost.** Beyond the bound, one slow follower sets the pace of new debts again. One that is too slow causes 16 s of refusals first.
+
+**One run on real processes.** A follower with 3% of a core and a disk of 450 MiB asked for refusals at a backlog of 195 MiB, gave up after 16 s, and was suspended 62 s later. Its group went on committing.
+Followers with 7% and 14% did not reach the bound, so the steady state beyond it is tested only in a model.
+
+**The bound is soft.** A ledger refuses a debt when it applies it, so the refused requests are logged too. In that run, clients that retried after 100 ms still grew the log by 2 MiB/s, against 5 before.
+It holds only if clients back off, or if the follower applies refusals fast enough. The leader's throttle refuses before the log, but would also refuse payments and reservations for the sake of one replica. That was not built.
 
 **Tests.** `TestBacklogOfASlowReplicaStaysWithinHalfOfItsDisk`. `TestMajorityKeepsItsRateBesideASlowFollower`. `TestKnownIssueVerySlowFollowerKeepsUp` shows what remains.
