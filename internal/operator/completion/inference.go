@@ -82,33 +82,9 @@ func (c *completer) inferLostCycles(ctx context.Context, listed []*lostCycle) ([
 		}
 		if cycle.obstacle = ""; !isRecovered {
 			cycle.obstacle = CauseLostDebt
-		} else if err := c.dropPaidDebts(ctx, cycle); err != nil {
-			return nil, err
 		}
 	}
 	return inferred, nil
-}
-
-// dropPaidDebts lets a client's leg pay its pair's oldest debts if those that it names are paid, as by an inferred leg of an
-// earlier run. The ledger would open new debts in their place, and those of the inferred leg would be paid a second time.
-func (c *completer) dropPaidDebts(ctx context.Context, cycle *lostCycle) error {
-	for _, leg := range cycle.iterateLegs(c.target.Number) {
-		if leg.GetPurpose() != nil {
-			continue
-		}
-		query, amounts := &pb.ObligationKeysQuery{}, map[string]int64{}
-		for _, allocation := range leg.Allocations {
-			query.Keys, amounts[allocation.ObligationId] = append(query.Keys, &pb.ObligationKey{Debtor: leg.Payer, Id: allocation.ObligationId}), allocation.Amount
-		}
-		result, err := queryLedger(ctx, c.target, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(result.Obligations, func(debt *pb.Obligation) bool { return debt.Settled > 0 && debt.Amount-debt.Settled < amounts[debt.Id] }) {
-			leg.Allocations = nil
-		}
-	}
-	return nil
 }
 
 // describeTerms returns a cycle whose legs have only their ledgers.

@@ -86,6 +86,9 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 			return rejection
 		}
 	}
+	if rejection := l.checkCancellationAwaited(command.Debtor, command.Id); rejection != nil {
+		return rejection
+	}
 	result := accepted
 	for _, part := range slices.Backward(parts) {
 		l.changeObligation(part, debts.Change{
@@ -100,11 +103,6 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 
 func (l *Ledger) checkCancellation(command *pb.CancelObligationCommand, part debts.Ref) *pb.LedgerResult {
 	target := part.GetRecord()
-	// A cancellation is final, and would overtake a waiting payment of its debt, or a leg whose parties are still unknown.
-	if l.awaitsCompletion && l.version >= machine.VersionWaitingLegs {
-		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-			"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs", l.config.ID)
-	}
 	if l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)
 	}

@@ -44,11 +44,14 @@ func (l *Ledger) checkResumable() *pb.LedgerResult {
 }
 
 // beginCompletion follows each accepted loss, after which an earlier list of waiting legs is incomplete.
-func (l *Ledger) beginCompletion() { l.awaitsCompletion, l.waitingLegs = true, waitingLegs{} }
+func (l *Ledger) beginCompletion() {
+	l.awaitsCompletion, l.waitingLegs = true, waitingLegs{deferredCancellations: l.waitingLegs.deferredCancellations}
+}
 
 func (l *Ledger) endCompletion() {
 	if l.awaitsCompletion && l.version >= machine.VersionWaitingLegs {
 		l.completionEndedAtMS = l.timeMS
+		l.holdCancelledDebts()
 	}
 	l.awaitsCompletion, l.waitingLegs = false, waitingLegs{}
 	l.forgetLostDays()
@@ -162,6 +165,9 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 		l.stopClosePayments(state.BusinessDate)
 	}
 	for target := range l.swaps.ListLegs(state) {
+		if leg := lost.Legs[target.LegIndex]; len(leg.Allocations) == 0 && l.trustsLostLeg(state.FirstTimeoutMS) {
+			l.history.PutID(getInferredPairKey(leg), machine.IDRecord{Digest: uint64(l.completionEndedAtMS)})
+		}
 		l.reserveDebts(target, state.Amount)
 		l.changeFunds(target.Payer, accounts.Funds{Reserved: target.GetCash(state)})
 		l.lockLeg(state, target, legTransition{cause: causeCompletion})
@@ -256,7 +262,7 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 			continue
 		}
 		if isTrusted {
-			source = l.makeDebtsPayable(source, &state.Hashlock)
+			source = l.makeDebtsPayable(l.dropTakenDebts(source), &state.Hashlock)
 		}
 		added := l.swaps.AddLeg(state, uint8(index))
 		added.IsSetOff, added.IsPairLeg = source.SetOff, len(source.Allocations) == 0

@@ -79,3 +79,29 @@ func (l *Ledger) checkTrustedLeg(state *swaps.Swap, target *swaps.Leg) pb.Refusa
 	}
 	return noRefusal
 }
+
+// idInferredPair is a kind of used ID: a pair of which a lost leg has paid the oldest debts. Digest is the end of the previous completion.
+const idInferredPair = 'I'
+
+func getInferredPairKey(leg *pb.Leg) machine.IDKey {
+	return machine.NewIDKey(idInferredPair, leg.Payer, leg.Payee)
+}
+
+// dropTakenDebts lets leg pay its pair's oldest debts if an inferred leg has taken those that it names. With new debts in their
+// place, the inferred leg's own would be paid a second time.
+func (l *Ledger) dropTakenDebts(leg *pb.Leg) *pb.Leg {
+	record, isInferred := l.history.GetID(getInferredPairKey(leg))
+	if !isInferred || int64(record.Digest) != l.completionEndedAtMS || leg.GetPurpose() != nil {
+		return leg
+	}
+	for _, allocation := range leg.Allocations {
+		_, state := l.findObligation(leg.Payer, allocation.ObligationId)
+		_, target := l.findChangeable(leg.Payer, allocation.ObligationId)
+		if state == pb.ObligationState_OBLIGATION_STATE_SETTLED || target != nil && target.GetSettled() > 0 && target.GetFreeAmount() < allocation.Amount {
+			leg = proto.CloneOf(leg)
+			leg.Allocations = nil
+			break
+		}
+	}
+	return leg
+}

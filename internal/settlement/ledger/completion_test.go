@@ -363,7 +363,11 @@ func TestRepeatedCancellationDoesNotOvertakeAWaitingPayment(t *testing.T) {
 	for _, expected := range []pb.ErrorCode{codePaymentsSuspended, codeSuccess} {
 		f.expectCode(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "invoice", Amount: 40}, expected)
 		f.expectCode(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "invoice"}, expected)
+		f.restartLedger()
 		f.requireAccepted(finishCompletion)
+		if debt := f.getObligation("alice", "invoice"); !debt.HeldByDebtor {
+			t.Errorf("obligation={%v}, expected a hold that keeps it from cycles until its cancellation", debt)
+		}
 	}
 	f.expectFunds("dave", 40, 0, 0)
 }

@@ -26,12 +26,60 @@ type waitingLegs struct {
 	outgoing, incoming map[string]int64
 	// isListed is false until the operator's search has listed every waiting leg.
 	isListed bool
+	// deferredCancellations has the debts that holdCancelledDebts will hold.
+	deferredCancellations map[debtKey]bool
+}
+
+type debtKey struct{ debtor, id string }
+
+func (w *waitingLegs) deferCancellation(debtor, id string) {
+	if w.deferredCancellations == nil {
+		w.deferredCancellations = map[debtKey]bool{}
+	}
+	w.deferredCancellations[debtKey{strings.Clone(debtor), strings.Clone(id)}] = true
+}
+
+func (w *waitingLegs) listDeferredCancellations() (keys []*pb.ObligationKey) {
+	for key := range w.deferredCancellations {
+		keys = append(keys, &pb.ObligationKey{Debtor: key.debtor, Id: key.id})
+	}
+	slices.SortFunc(keys, func(left, right *pb.ObligationKey) int {
+		return cmp.Or(cmp.Compare(left.Debtor, right.Debtor), cmp.Compare(left.Id, right.Id))
+	})
+	return keys
+}
+
+// checkCancellationAwaited takes a cancellation that passes every other check. It is final, and would overtake a waiting payment
+// of its debt, or a leg whose parties are still unknown. The rejection is retryable.
+func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
+	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
+		return nil
+	}
+	l.waitingLegs.deferCancellation(debtor, id)
+	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+		"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs; it will then hold id=%q", l.config.ID, id)
+}
+
+// holdCancelledDebts ends a completion. Otherwise a cycle or a close could pay a debt before its cancellation is repeated.
+func (l *Ledger) holdCancelledDebts() {
+	for _, key := range l.waitingLegs.listDeferredCancellations() {
+		for _, part := range l.listChangeableParts(key.Debtor, key.Id) {
+			if !part.GetRecord().HasFlag(debts.FlagHeldByDebtor) {
+				l.changeObligation(part, debts.Change{
+					Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, Operator: completionOperator, SetFlags: debts.FlagHeldByDebtor,
+				})
+			}
+		}
+	}
 }
 
 // addPairs takes nil too. A new list keeps the waiting payments, because a chain of them is repeated over several runs.
 func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 	if list != nil && w.cash == nil {
-		*w = waitingLegs{cash: map[waitingPair]int64{}, outgoing: map[string]int64{}, incoming: map[string]int64{}}
+		w.cash, w.outgoing, w.incoming = map[waitingPair]int64{}, map[string]int64{}, map[string]int64{}
+	}
+	for _, key := range list.GetDeferredCancellations() {
+		w.deferCancellation(key.Debtor, key.Id)
 	}
 	if list.GetIsFirst() {
 		maps.DeleteFunc(w.cash, func(pair waitingPair, _ int64) bool { return pair.payee != "" })
@@ -49,10 +97,10 @@ func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 
 // buildMessage returns the argument of addPairs that rebuilds w.
 func (w *waitingLegs) buildMessage() *pb.WaitingLegs {
-	if w.cash == nil && !w.isListed {
+	if w.cash == nil && !w.isListed && w.deferredCancellations == nil {
 		return nil
 	}
-	list := &pb.WaitingLegs{IsFirst: true, IsLast: w.isListed}
+	list := &pb.WaitingLegs{IsFirst: true, IsLast: w.isListed, DeferredCancellations: w.listDeferredCancellations()}
 	for pair, cash := range w.cash {
 		list.Pairs = append(list.Pairs, &pb.WaitingLegs_Pair{Payer: pair.payer, Payee: pair.payee, Cash: cash})
 	}

@@ -8,6 +8,7 @@ With the shard lost too, a cancellation removed the debt of a leg whose parties 
 **Cause.** The ledger deferred every payment, but only the cancellations of pairs with a known waiting leg. The search gave each cycle its likeliest member, in one pass.
 
 **Fix.** No debt is cancelled while the ledger awaits its legs; a cancellation never funds one. A repeated reduction cannot go below what its debt had paid, so that rule stays.
+A test of that fix showed that the finder then netted the debt before its cancellation could be repeated. So the end of the completion puts a hold on each such debt. An earlier hold would keep it from an inferred leg.
 The search repeats, for up to 16 rounds, with the cycles that found no parties first, and keeps the round that completes most.
 
 **Cost.** Members cannot cancel debts on that ledger until `complete-legs` has succeeded. The search can take 16 times as long while a cycle has no parties.

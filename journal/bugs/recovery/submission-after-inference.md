@@ -6,8 +6,9 @@
 
 **Cause.** The ledger replaces a closed debt of a lost leg, which is right only if nothing else has taken it.
 
-**Fix.** If the debts that an inferred client's leg names are already paid, it pays the pair's oldest ones. Holding the found leg back was rejected: without the submission, both cycles would stay split.
+**Fix.** The ledger records each pair of which an inferred leg is completed. If a later leg of that pair names debts that are already paid, it pays the pair's oldest ones.
+A first version decided that in the command, for any paid debt. An independent test showed that it then paid another debt after a lost raise. Holding the found leg back was rejected: without the submission, both cycles would stay split.
 
-**Cost.** One query for each such leg. The two legs have then exchanged their debts, and the report lists both as inferred.
+**Cost.** One look-up for each completed leg. The two legs have then exchanged their debts, and the report lists only the first as inferred.
 
 **Test.** `TestSubmissionOpensNoDebtInPlaceOfThoseThatAnInferredLegHasPaid`.
