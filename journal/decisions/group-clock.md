@@ -40,8 +40,41 @@ The design asked for steps of at most 1 s after an outage. As log entries, ten m
 claim. One entry carries the present time instead, and the ledger stops at each deadline in the gap before it executes that
 entry's commands. Each timeout then fires at exactly its own time.
 
+## The time at a start
+
+Five fixes had each added a case to the choice between the replicas' median and the witnesses' median. The second was taken over whichever
+nodes answered, so it [could be one machine's clock](../bugs/replication/one-machine-sets-start-time.md). One rule replaces them:
+
+**A group starts at its replicas' median, moved only as far as a majority outside it proves that median wrong.**
+
+A majority gives a range, not a time. Of N voters, silent ones included, a majority is not before the range's start, and a majority is not after its
+end. Each of these includes a right clock, so the range contains the right time whoever has answered, and moves no right median.
+
+| Voters | They move the median | Why |
+|---|---|---|
+| The running groups, if there are two, on two machines. The range covers the majority by group and that by machine | In both directions | During a correction no wall clock has their time, and cycles need it |
+| Otherwise the cluster's machines | Back, unless a voting record confirms the median. Forward only from a minute behind the log | A lead cannot be undone, and a record predates a step of the wall clocks |
+
+A result that is a minute behind the log is known to be wrong, and is ignored. A replica with a running peer takes that peer's median instead.
+
+| Option | Verdict |
+|---|---|
+| The median of the nodes that answer | Fails 3 of the model's first 40 seeds |
+| The median of the machines that answer | The first machine to boot is then that median. Not run |
+| Wait for a majority of machines | A start would depend on machines that its group does not need. Not run |
+| One vote for each machine, also while groups run | A ledger that is added on three new machines during a correction would tie with the three old ones. Not run |
+| No witnesses' clocks | A group that reboots alone during a correction leaves the others. Ignoring the running groups fails 8 of 30 seeds |
+
+## Groups that have come apart
+
+A group at its wall clocks' time is reached by the others at a tenth of the elapsed time. Two groups in the same correction moved at one rate, and
+[kept their skew](../bugs/replication/skew-lasts-through-correction.md). The one that is nearer to its wall clocks now suspends its slew. So no clock moves away from its wall clock,
+and the rate stays between 0.9 and 1.1, on which the start of a stream relies. A step or a faster slew of the trailing group would break that bound.
+Only a group with a majority of corrected wall clocks is awaited, because any other would never arrive.
+
 ## Limits
 
+- Two rebooted replicas whose third is silent have no majority if one clock is wrong. They wait if the clocks differ by over 30 s, and otherwise take the earlier one, unless other groups run.
 - If a majority of the members' clocks is wrong, so is the group's. After a step back, it stands still until they catch up.
 - Drift counts from the group's first entry and is not bounded: 100 ppm is 8.6 s a day.
 - A monotonic clock that stops, as in a suspended virtual machine, leaves the estimates behind for up to a second after it

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -97,11 +96,4 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 		}
 		return nil
 	})
-}
-
-// GetMedianTime returns the group's clock since the Unix epoch, without its skew and drift, or 0 during a start.
-func (n *Node) GetMedianTime() time.Duration {
-	n.coreMutex.Lock()
-	defer n.coreMutex.Unlock()
-	return n.core.GetMedianTime(n.readClocks())
 }

@@ -50,7 +50,8 @@ func (e *Environment) StartReplica(
 			onApplied(entry)
 		}
 	}
-	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
+	witnesses := &witness.Client{ID: e.ID, Network: e.network, Logger: e.Logger}
+	replicaConfig := e.buildReplicaConfig(stateMachine, hooks, witnesses)
 	replicaConfig.Migration, replicaConfig.IsMachineShuttingDown = migration, e.isMachineShuttingDown
 	replicaConfig.HasServed, replicaConfig.Hooks.OnCaughtUp = e.hasServed(), e.markServed
 	member, err := replica.Start(replicaConfig)
@@ -67,6 +68,7 @@ func (e *Environment) StartReplica(
 	member.Register(e.Server)
 	e.addStages(member.ListStages)
 	e.OnShutdown(member.Stop)
+	e.Go("clock comparison", func(ctx context.Context) error { return witnesses.CompareClocksPeriodically(ctx, member) })
 	e.Go("replica", func(ctx context.Context) error {
 		select {
 		case <-member.Done():
@@ -163,8 +165,7 @@ func (e *Environment) closeClients() {
 	e.network.Close()
 }
 
-func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hooks replica.Hooks) replica.Config {
-	witnesses := &witness.Client{ID: e.ID, Network: e.network, Logger: e.Logger}
+func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hooks replica.Hooks, witnesses *witness.Client) replica.Config {
 	replicaConfig := replica.Config{
 		Group:         e.ID.GetGroupName(),
 		MemberID:      uint64(e.ID.Member),

@@ -105,7 +105,7 @@ func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
 			file.observeCommit(group, core.CommitBound{Term: term.Term, TimeMS: term.LastTimeMs - ageMS})
 		}
 	}
-	reports := &reportCollector{}
+	reports := &reportCollector{cluster: &config.Cluster{}}
 	reports.addReport(config.NodeID{}, &pb.WitnessReport{Terms: file.listTerms(group)})
 	reports.addReport(config.NodeID{}, &pb.WitnessReport{})
 	if actual := (&pb.WitnessReport{Terms: reports.mergeReports().Terms}); !proto.Equal(actual, expected) {

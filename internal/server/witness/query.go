@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,15 +43,14 @@ type Client struct {
 // reportCollector collects the reports of one query. It is safe for concurrent use.
 type reportCollector struct {
 	startTime time.Time
+	cluster   *config.Cluster
 
 	mutex     sync.Mutex
 	committed core.CommitBound
 	saved     *pb.SavedCommit
 	terms     []*pb.WitnessedTerm
-	// The offsets are the witnesses' clocks less the time since startTime.
-	nodeOffsets, groupOffsets []time.Duration
-	// groupNames has the witness's group for each of groupOffsets.
-	groupNames      []string
+	// readings refer to startTime.
+	readings        []core.ClockReading
 	silent          []replica.Witness
 	isArchiveSilent bool
 }
@@ -64,42 +62,41 @@ func (r *reportCollector) addSilentWitness(witness replica.Witness, isOwnArchive
 }
 
 func (r *reportCollector) addReport(id config.NodeID, report *pb.WitnessReport) {
-	offset := time.Duration(report.SteadyTimeNs) - time.Since(r.startTime)
+	// id is from the settings of r.cluster.
+	node, _ := r.cluster.GetNode(id)
+	reading := core.ClockReading{
+		Host: node.GetHost(), Steady: time.Duration(report.SteadyTimeNs), Wall: time.Duration(report.WallTimeNs),
+	}.AddTime(-time.Since(r.startTime))
+	if report.IsGroupTime {
+		reading.Group = id.GetGroupName()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.committed = r.committed.Merge(core.GetCommitBound(report))
 	r.saved = core.SelectLaterCommit(r.saved, report.SavedCommit)
 	r.terms = append(r.terms, report.Terms...)
-	r.nodeOffsets = append(r.nodeOffsets, offset)
-	if report.IsGroupTime {
-		r.groupOffsets, r.groupNames = append(r.groupOffsets, offset), append(r.groupNames, id.GetGroupName())
-	}
+	r.readings = append(r.readings, reading)
 }
 
-// mergeReports returns the latest commit, every term, and the median of the clocks. Those of running groups take
-// precedence, because cycles need the groups' clocks to agree.
+// listClockReadings returns readings that refer to the present.
+func (r *reportCollector) listClockReadings() (readings []core.ClockReading) {
+	elapsed := time.Since(r.startTime)
+	for _, reading := range r.readings {
+		readings = append(readings, reading.AddTime(elapsed))
+	}
+	return readings
+}
+
+// mergeReports returns the latest commit, every term, and the range in which a majority places the time.
 func (r *reportCollector) mergeReports() *pb.WitnessReport {
-	merged, offsets := r.committed.BuildReport(), r.groupOffsets
+	merged := r.committed.BuildReport()
 	merged.SavedCommit, merged.Terms, merged.IsArchiveSilent = r.saved, r.terms, r.isArchiveSilent
-	if len(offsets) == 0 {
-		offsets = r.nodeOffsets
+	hosts := map[string]bool{}
+	for _, node := range r.cluster.Nodes {
+		hosts[node.GetHost()] = true
 	}
-	if len(offsets) > 0 {
-		median := slices.Sorted(slices.Values(offsets))[(len(offsets)-1)/2]
-		merged.SteadyTimeNs, merged.IsGroupTime = int64(median+time.Since(r.startTime)), r.countGroupsAt(median) > 1
-	}
+	core.SetWitnessedTime(merged, r.listClockReadings(), len(hosts))
 	return merged
-}
-
-// countGroupsAt returns the number of running groups that have the clock of offset. One alone may have wrong clocks.
-func (r *reportCollector) countGroupsAt(offset time.Duration) int {
-	groups := map[string]bool{}
-	for index, groupOffset := range r.groupOffsets {
-		if (groupOffset - offset).Abs() <= callTimeout {
-			groups[r.groupNames[index]] = true
-		}
-	}
-	return len(groups)
 }
 
 // listWitnesses returns, by group, every node outside the group of own.
@@ -116,13 +113,39 @@ func listWitnesses(settings config.Settings, own config.NodeID) map[string][]con
 func (c *Client) QueryWitnesses(ctx context.Context) (*pb.WitnessReport, []replica.Witness) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	reports := &reportCollector{startTime: time.Now()}
+	reports := &reportCollector{startTime: time.Now(), cluster: c.Network.GetCluster()}
 	var queries sync.WaitGroup
-	for _, ids := range listWitnesses(c.Network.GetCluster().Settings, c.ID) {
+	for _, ids := range listWitnesses(reports.cluster.Settings, c.ID) {
 		queries.Go(func() { c.queryWitnessGroup(ctx, ids, reports) })
 	}
 	queries.Wait()
 	return reports.mergeReports(), reports.silent
+}
+
+// CompareClocksPeriodically gives member the other groups' clocks for as long as its own follows a step, until ctx ends.
+func (c *Client) CompareClocksPeriodically(ctx context.Context, member *replica.Node) error {
+	for wait.SleepUnlessDone(ctx, core.ClockComparisonInterval) {
+		if member.IsClockSlewing() {
+			member.CompareGroupClocks(c.queryGroupClocks(ctx))
+		}
+	}
+	return nil
+}
+
+func (c *Client) queryGroupClocks(ctx context.Context) []core.ClockReading {
+	reports := &reportCollector{startTime: time.Now(), cluster: c.Network.GetCluster()}
+	var calls sync.WaitGroup
+	for _, id := range reports.cluster.Settings.ListNodeIDs() {
+		if id.Role.IsReplicated() && id.GetGroupName() != c.ID.GetGroupName() {
+			calls.Go(func() {
+				if report, err := c.newLateWitness(id)(ctx, &pb.WitnessQuery{}); err == nil {
+					reports.addReport(id, report)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return reports.listClockReadings()
 }
 
 func (c *Client) isWatermarkHolder(id config.NodeID) bool {

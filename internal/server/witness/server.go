@@ -172,6 +172,7 @@ func (s *Server) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (
 	report.SavedCommit, report.Terms = s.file.getLoadedCommit(caller.GetGroupName()), s.file.listTerms(caller.GetGroupName())
 	report.ReplacedCommit = s.file.findReplacedCommit(caller.GetGroupName(), query.GetRestartTimeMs())
 	report.SteadyTimeNs, report.IsReplaying = int64(s.UpdateClock()), isReplaying
+	report.WallTimeNs = int64(s.readClocks().Wall)
 	report.RecordingSinceMs, report.InMemorySinceMs = s.file.recordingSinceMS, s.file.inMemorySinceMS
 	if member != nil {
 		if median := member.GetMedianTime(); median != 0 {

@@ -34,6 +34,7 @@
 - [An accepted loss was guessed from the increase of the term](loss-guessed-from-terms.md)
 - [A majority that had lost a commit quarantined its holder](lost-commit-holder-quarantined.md)
 - [A mark outlived the move of its data directory](mark-of-moved-directory.md) (known issue)
+- [One machine's slow clock set every group's time at a start](one-machine-sets-start-time.md)
 - [One slow clock stopped a ledger's time](one-slow-clock.md)
 - [A record above 256 MiB destroyed its ledger](oversized-record.md)
 - [A leader's pause at two moments outlasted itself](paused-leader.md)
@@ -52,6 +53,7 @@
 - [A rollback went unnoticed although some node knew of it](rollback-witnesses.md) (known issue)
 - [A late witness that had not restarted was ignored on a slow clock](running-witness-slow-clock.md)
 - [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md) (known issue)
+- [Two ledgers kept their skew throughout a correction, and the status passed](skew-lasts-through-correction.md)
 - [A very slow follower stays behind](slow-follower.md) (known issue)
 - [A snapshot never crossed a slow link](slow-transfer.md)
 - [A witness that was still starting missed a rollback](slow-witness.md)

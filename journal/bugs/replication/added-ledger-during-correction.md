@@ -10,4 +10,4 @@
 
 **Cost.** Nothing measurable: one comparison at a start. A group that starts while most others have a wrong time now shares that time, instead of refusing their cycles.
 
-**Tests.** `TestStartTakesTheLeadOnlyOfSeveralRunningGroups` and `TestMergedClockIsAGroupTimeOnlyIfTwoGroupsShareIt`.
+**Tests.** `TestStartTakesTheLeadOnlyOfSeveralRunningGroups` and `TestMergedClockIsOneGroupTimeOnlyIfTwoGroupsShareIt`.

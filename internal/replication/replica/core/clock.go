@@ -14,6 +14,9 @@ const maxLagBehindLog = 2 * maxClockStep
 // keeps it, because its steady clock would take ten times that delay to return.
 const maxEstimateError = 2 * time.Second
 
+// ClockComparisonInterval is the time between two calls of CompareGroupClocks while IsClockSlewing.
+const ClockComparisonInterval = 10 * time.Second
+
 // observeWallTime updates the estimate of the peer's wall clock. The peer read
 // it between the question and now, which bounds the offset on both sides. The
 // estimate moves only as far as those bounds require, so an answer that was
@@ -64,21 +67,25 @@ func (c *Core) initializeClock() {
 	}
 }
 
-// chooseStartTime returns the earlier of the members' median and the witnesses' clock, unless the log shows that one
-// of them is wrong. A clock that several running groups share takes precedence, because cycles need all to agree.
+// chooseStartTime returns the members' median, moved only as far as a majority outside the group proves it wrong. The
+// running groups move it in both directions, because cycles need all to agree. The machines' clocks move it only if no voting
+// record confirms it, and only back, because a lead cannot be undone. A time far behind the log yields to any other.
+// See journal/decisions/group-clock.md.
 func (c *Core) chooseStartTime() time.Duration {
-	median, witnessed := c.getMedianWallTime(), c.now.Monotonic+c.loss.witnessClockOffset
+	median, witnessed := c.getMedianWallTime(), c.loss.witnessedTime
 	if wallTimes := c.appendWallTimes(nil); len(wallTimes)%2 == 0 && c.isBehindLog(median) {
 		// Without a silent replica's clock, the median is the earlier of the two middle ones.
 		median = wallTimes[len(wallTimes)/2]
 	}
+	clamped := witnessed.clampTime(median, c.now)
+	isRecorded := c.config.SteadyTime != 0 && (c.getSteadyTime()-median).Abs() <= maxEstimateError
 	switch {
-	case c.loss.witnessClockOffset == 0 || c.isBehindLog(witnessed):
+	case !witnessed.isKnown || c.isBehindLog(clamped):
 		return median
-	case c.isBehindLog(median) || c.loss.isWitnessClockShared:
-		return witnessed
+	case witnessed.isGroupTime || c.isBehindLog(median) || clamped < median && !isRecorded:
+		return clamped
 	default:
-		return min(median, witnessed)
+		return median
 	}
 }
 
@@ -125,12 +132,31 @@ func (c *Core) updateClock() {
 	}
 }
 
-// GetSteadyOffset returns the replica's steady clock less its monotonic clock, or 0 before its first survey has ended.
+// IsClockSlewing reports whether the steady clock is following a step of the wall clock.
+func (c *Core) IsClockSlewing(now Instant) bool {
+	c.now = now
+	return c.isClockInitialized && (now.Wall-c.getSteadyTime()).Abs() > maxEstimateError
+}
+
+// CompareGroupClocks suspends the slew while another group trails in the same correction. Both would otherwise move at one
+// rate, and keep their skew until the first had reached its wall clocks. readings refer to now.
+func (c *Core) CompareGroupClocks(now Instant, readings []ClockReading) {
+	c.now = now
+	var suspension time.Duration
+	distance := measureTrailingDistance(readings, c.config.MemberCount, c.clock.Update(now), now.Wall)
+	if distance > maxEstimateError {
+		suspension = min(distance*clockSlewDivisor, 2*ClockComparisonInterval)
+	}
+	c.clock.suspendedUntil = now.Monotonic + suspension
+}
+
+// GetSteadyOffset returns the median of the steady clocks less the monotonic clock, or 0 before the first survey has ended.
+// The next process continues it, because the replica's own steady clock follows a wrong wall clock.
 func (c *Core) GetSteadyOffset() time.Duration {
 	if !c.isClockInitialized {
 		return 0
 	}
-	return c.clock.offset
+	return c.getMedianWallTime() - c.now.Monotonic
 }
 
 // getSteadyTime returns the reading of this member's clock that enters the median.

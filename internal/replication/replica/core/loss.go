@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -103,10 +102,8 @@ type lossEvidence struct {
 	isClockReportPending bool
 	// isArchiveSilent is that of the last report.
 	isArchiveSilent bool
-	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
-	witnessClockOffset time.Duration
-	// isWitnessClockShared is true if several running groups have that clock.
-	isWitnessClockShared bool
+	// witnessedTime is that of the last report.
+	witnessedTime witnessedTime
 }
 
 // addCommitBound drops a time that an accepted loss has given up. A watermark keeps that time without a term, and the
@@ -181,7 +178,7 @@ func (c *Core) requestNextWitnessReport() {
 	}
 }
 
-// ReceiveWitnessReport answers Output.NeedsWitnessReport. report.SteadyTimeNs is a reading at now, or 0.
+// ReceiveWitnessReport answers Output.NeedsWitnessReport. Its clock fields are those of SetWitnessedTime at now.
 func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.now = now
 	c.loss.isWitnessReportPending, c.loss.isClockReportPending, c.loss.hasWitnessReport = false, false, true
@@ -189,9 +186,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.loss.addCommitBound(GetCommitBound(report))
 	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())
 	c.addWitnessedTerms(report)
-	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {
-		c.loss.witnessClockOffset, c.loss.isWitnessClockShared = steadyTime-now.Monotonic, report.GetIsGroupTime()
-	}
+	c.loss.witnessedTime = newWitnessedTime(report, now)
 	c.evaluateSurvey()
 }
 

@@ -22,6 +22,8 @@ func GetMaxTimeAdvance(elapsed time.Duration) time.Duration {
 type SteadyClock struct {
 	// offset is the clock's time less the monotonic time, as of the monotonic time updatedAt.
 	offset, updatedAt time.Duration
+	// suspendedUntil is the monotonic time before which the clock does not slew.
+	suspendedUntil time.Duration
 }
 
 // NewSteadyClock returns a clock that shows now.Wall.
@@ -34,7 +36,7 @@ func NewSteadyClock(now Instant) SteadyClock {
 func (s *SteadyClock) Update(now Instant) time.Duration {
 	correction := now.Wall - now.Monotonic - s.offset
 	if correction.Abs() > maxImmediateStep {
-		limit := max(now.Monotonic-s.updatedAt, 0) / clockSlewDivisor
+		limit := max(now.Monotonic-max(s.updatedAt, s.suspendedUntil), 0) / clockSlewDivisor
 		correction = min(max(correction, -limit), limit)
 	}
 	s.offset, s.updatedAt = s.offset+correction, now.Monotonic
