@@ -44,7 +44,7 @@ func newClusterStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show each node's readiness, leadership and resource use",
 		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release,\n" +
-			"and every group is attached to its log archive.\n" +
+			"every group is attached to its log archive, and the ledgers' clocks are close enough for cycles.\n" +
 			"Each loss of data that an operator has accepted is listed below the table.",
 		Args: cobra.NoArgs,
 	}
@@ -57,6 +57,7 @@ func newClusterStatusCommand() *cobra.Command {
 			rows          []nodeRow
 			notReadyCount int
 		)
+		deadline := time.Now().Add(waitTimeout)
 		pollUntilReady(command.Context(), access, waitTimeout, func() (isReady bool) {
 			machineReport, reportErr = access.GetMachineReport(command.Context())
 			rows, notReadyCount = listNodeRows(command.Context(), access)
@@ -87,7 +88,8 @@ func newClusterStatusCommand() *cobra.Command {
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
 		}
-		return errors.Join(detachmentErr, reportUpgrade(command, access.GetUpgradeState(command.Context())))
+		return errors.Join(detachmentErr, access.WaitForClockAgreement(command.Context(), time.Until(deadline)),
+			reportUpgrade(command, access.GetUpgradeState(command.Context())))
 	})
 	return command
 }

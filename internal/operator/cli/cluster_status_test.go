@@ -4,28 +4,48 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 )
 
+func runClusterStatus(clusterFile string, flags ...string) (exitStatus int, output string) {
+	var written strings.Builder
+	arguments := append([]string{"cluster", "status", "--cluster", clusterFile}, flags...)
+	return Run(Extension{}, arguments, strings.NewReader(""), &written, &written), written.String()
+}
+
+func TestStatusFailsWhileClockSkewRefusesCycles(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0", "stagger=1s", "max_stagger=10s", "max_clock_skew=0s")
+	shiftMS := (25 * time.Second).Milliseconds()
+	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/2", ValueMS: shiftMS})
+	clustertest.WaitUntil(t, func() error {
+		const expected = "ahead of that of ledger-1"
+		if exitStatus, output := runClusterStatus(started.ClusterFile); exitStatus != 1 || !strings.Contains(output, expected) {
+			return fmt.Errorf("exit_status=%d and output=%q, expected 1 and %q", exitStatus, output, expected)
+		}
+		return nil
+	})
+	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: shiftMS})
+	if exitStatus, output := runClusterStatus(started.ClusterFile, "--wait", clustertest.WaitTimeout.String()); exitStatus != 0 {
+		t.Errorf("exit_status=%d and output=%q without a skew, expected 0", exitStatus, output)
+	}
+}
+
 func TestStatusFailsWhileAGroupIsDetachedFromAReadyArchive(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
-	runStatus := func(flags ...string) (exitStatus int, output string) {
-		var written strings.Builder
-		arguments := append([]string{"cluster", "status", "--cluster", started.ClusterFile}, flags...)
-		return Run(Extension{}, arguments, strings.NewReader(""), &written, &written), written.String()
-	}
 	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
 	clustertest.WaitUntil(t, func() error {
-		if exitStatus, output := runStatus(); exitStatus != 1 || !strings.Contains(output, errStaysDetached.Error()) {
+		if exitStatus, output := runClusterStatus(started.ClusterFile); exitStatus != 1 || !strings.Contains(output, errStaysDetached.Error()) {
 			return fmt.Errorf("exit_status=%d and output=%q, expected 1 for a detached group", exitStatus, output)
 		}
 		return nil
 	})
 	endPartition()
-	if exitStatus, output := runStatus("--wait", clustertest.WaitTimeout.String()); exitStatus != 0 {
+	if exitStatus, output := runClusterStatus(started.ClusterFile, "--wait", clustertest.WaitTimeout.String()); exitStatus != 0 {
 		t.Errorf("exit_status=%d and output=%q after the partition, expected 0", exitStatus, output)
 	}
 }

@@ -181,11 +181,15 @@ func (m *Machine) exceedsCongestionLimit() bool {
 	return limit > 0 && cycleCount >= limit
 }
 
-// getMaxClockSpreadMS bounds the distance between the clocks of a cycle's
+// GetMaxClockSpreadMS bounds the distance between the clocks of a cycle's
 // ledgers. Timeouts start from the latest clock, so the distance lengthens them
 // on every other ledger. Beyond the greatest stagger, no schedule covers it.
+func GetMaxClockSpreadMS(maxStaggerMS, maxClockSkewMS int64) int64 {
+	return max(maxStaggerMS, 2*maxClockSkewMS+clockMeasurementErrorMS)
+}
+
 func (m *Machine) getMaxClockSpreadMS() int64 {
-	return max(m.policy.MaxStaggerMs, 2*m.policy.MaxClockSkewMs+clockMeasurementErrorMS)
+	return GetMaxClockSpreadMS(m.policy.MaxStaggerMs, m.policy.MaxClockSkewMs)
 }
 
 // findClockOutlier returns the index of the first leg on the ledger whose clock
