@@ -18,8 +18,10 @@
 
 A suspended node is no witness, because it has no watermarks. The operator's tools count it as down: `accept-loss` and `bootstrap` would take its status for that of an empty disk.
 
-**Left to the operator,** because each may be the last copy of a confirmed write: a quarantine that the group contradicted or that a rebuild made, a log archive's quarantine, any data of a group with an accepted loss,
+**Left to the operator,** because each may be the last copy of a confirmed write: a quarantine that the group contradicted or that a rebuild made, a log archive's quarantine or retired directory, any data of a group with an accepted loss,
 and data from another cluster ID or without a mark of its origin.
+
+The first version deleted a retired archive too. An independent test showed that this destroyed the last copy of the moved days, if the backup's location had lost them. `TestRetiredLogArchiveNeverExpires` guards that.
 
 **Rejected.** Blocking the failed write until space returns: a leader would hang instead of stopping, and a failed sync cannot be repeated. Moving the nodes with their data, as a drain does: that needs a node that is ready.
 

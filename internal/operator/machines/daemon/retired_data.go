@@ -62,23 +62,22 @@ func (d *daemon) inspectDisksLocked() {
 }
 
 // checkExpired reports whether the directory at path was retired from this cluster before expiry, and has no commits
-// that its node had given up.
+// that its node had given up. A log archive never expires, because it may have the last copy of a moved day.
 func (d *daemon) checkExpired(path string, expiry time.Time) (id config.NodeID, isExpired bool) {
 	name := filepath.Base(path)
 	timeIndex := max(len(name)-len(retiredTimeLayout), 0)
 	id, idErr := config.ParseNodeID(name[:timeIndex])
 	retiredAt, timeErr := time.Parse(retiredTimeLayout, name[timeIndex:])
-	if idErr != nil || timeErr != nil || retiredAt.After(expiry) {
+	if idErr != nil || timeErr != nil || retiredAt.After(expiry) || id.Role == config.RoleArchive {
 		return id, false
 	}
 	generation, _ := os.ReadFile(filepath.Join(path, machines.GenerationFileName))
 	return id, bytes.HasPrefix(generation, []byte("cluster_id="+d.file.ClusterID+" ")) &&
-		!storage.HasRetainedQuarantine(storage.Options{Directory: config.GetReplicaDirectory(path)}) &&
-		!storage.HasRetainedQuarantine(storage.Options{Directory: config.GetArchiveDirectory(path)})
+		!storage.HasRetainedQuarantine(storage.Options{Directory: config.GetReplicaDirectory(path)})
 }
 
 // deleteExpiredDataLocked takes InstallFilesRequest.IntactGroups for state. A replica's data can hold only its own
-// group's commits. That of any other node is a copy of, or evidence for, the commits of any group.
+// group's commits. That of any other node is evidence for the commits of any group.
 func (d *daemon) deleteExpiredDataLocked(state *machines.State, intactGroups []string) {
 	d.inspectDisksLocked()
 	for path, id := range d.disks.expired {

@@ -30,6 +30,7 @@ func TestOnlyExpiredDataOfIntactGroupsIsDeleted(t *testing.T) {
 		{nodeName: "ledger-1-3", clusterID: "own-earlier", age: 25 * time.Hour, isKept: true},
 		{nodeName: "ledger-1-3", clusterID: "own", quarantine: "replica/quarantine", age: 26 * time.Hour, isKept: true},
 		{nodeName: "ledger-2-1", clusterID: "own", age: 25 * time.Hour, isKept: true},
+		{nodeName: "gateway-1", clusterID: "own", age: 25 * time.Hour, isKept: true},
 		{nodeName: "archive-1", clusterID: "own", age: 25 * time.Hour, isKept: true},
 	} {
 		path := filepath.Join(d.file.DataDirectory, retiredDirectoryName, retired.nodeName+time.Now().Add(-retired.age).UTC().Format(retiredTimeLayout))
@@ -48,5 +49,17 @@ func TestOnlyExpiredDataOfIntactGroupsIsDeleted(t *testing.T) {
 	}
 	if entries, _ := os.ReadDir(filepath.Join(d.file.DataDirectory, retiredDirectoryName)); len(entries) != len(isKeptByPath)-1 {
 		t.Errorf("entries=%v, expected one to be deleted", entries)
+	}
+}
+
+func TestRetiredLogArchiveNeverExpires(t *testing.T) {
+	t.Parallel()
+	d := &daemon{file: config.MachineFile{ClusterID: "own"}}
+	for nodeName, expected := range map[string]bool{"gateway-1": true, "archive-1": false} {
+		path := filepath.Join(t.TempDir(), nodeName+time.Unix(0, 0).UTC().Format(retiredTimeLayout))
+		require.NoError(t, atomicfile.Write(filepath.Join(path, machines.GenerationFileName), describeGeneration("own", 0)))
+		if _, isExpired := d.checkExpired(path, time.Now()); isExpired != expected {
+			t.Errorf("%s has is_expired=%t, expected %t", nodeName, isExpired, expected)
+		}
 	}
 }
