@@ -134,8 +134,8 @@ func TestClusterOutlastsFullDisks(t *testing.T) {
 		}
 		return nil
 	})
+	// The daemon frees the space by itself.
 	clustertest.WaitUntil(t, func() error {
-		third.setFreeBytes(t, shortFreeBytes)
 		paths, _ := filepath.Glob(filepath.Join(string(third), "data", "retired", "*"))
 		if _, err := os.Stat(filepath.Join(string(third), "data", id.String())); err == nil || len(paths) > 0 {
 			return fmt.Errorf("the data of %s is in place, or among the retired paths=%v", id, paths)

@@ -23,6 +23,8 @@ and data from another cluster ID or without a mark of its origin.
 
 The first version deleted a retired archive too. An independent test showed that this destroyed the last copy of the moved days, if the backup's location had lost them. `TestRetiredLogArchiveNeverExpires` guards that.
 
+That test also showed that a daemon on the full disk could not store the new cluster state, and so never gave up its nodes or their data. It now keeps a file of 4 MiB, from which it takes that space.
+
 **Rejected.** Blocking the failed write until space returns: a leader would hang instead of stopping, and a failed sync cannot be repeated. Moving the nodes with their data, as a drain does: that needs a node that is ready.
 
 **Tests.** `TestClusterOutlastsFullDisks` runs machines on real file systems of 512 MiB, and is skipped without the right to mount. `TestNodeWithAFullDiskKeepsRunning`, `TestShortageStopsWritesOnlyIfItsGroupCouldNotServeWithoutTheShortNodes`,

@@ -5,6 +5,7 @@
 //	join.token                    until the machine is admitted
 //	cluster.state, cluster.vote   the state, and the vote on its successor
 //	cluster.toml, machines.json   the cluster file and the controller's report, for the nodes
+//	reserve                       space for the state on a full disk
 //	credentials/                  ca.pem, and the secrets that the state assigns to the machine
 //	nodes/NAME/                   each node's file and credentials
 package daemon
@@ -177,7 +178,7 @@ func (d *daemon) saveStateLocked(next *machines.State) error {
 		return fmt.Errorf("version %d of the cluster state does not descend from this machine's version %d: %w",
 			next.GetVersion(), present.GetVersion(), machines.ErrNotDecided)
 	}
-	if err := machines.WriteMessage(d.getPath(machines.StateFileName), next.ClusterState); err != nil {
+	if err := d.writeState(next); err != nil {
 		return err
 	}
 	d.state.Store(next)

@@ -73,6 +73,7 @@ func (d *daemon) reconcileLocked() {
 		d.startCopiedNodes()
 	}
 	d.inspectDisksLocked()
+	d.refillReserve()
 	failure := ""
 	if err != nil {
 		failure = err.Error()
