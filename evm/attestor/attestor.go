@@ -69,7 +69,7 @@ func (a *Attestor) takeStep(ctx context.Context) error {
 		err = a.reportEvents(ctx, backing, events)
 	}
 	// An unread event may start another cluster's incarnation, which this ledger's start would fence.
-	if isPermanent(err) || backing.RequiresUnusedVault && (err != nil || len(events) == swap.MaxAttestedEvents) {
+	if isPermanent(err) || backing.FirstIncarnationId != 0 && (err != nil || len(events) == swap.MaxAttestedEvents) {
 		return err
 	}
 	if !backing.IsIncarnationStarted {

@@ -139,7 +139,7 @@ func (s *session) bindVault(vault *ethereum.Vault, attestors []string, isTakeove
 	request, description := &pb.GetBackingRequest{Ledger: s.ledger.Ledger}, vault.DescribeVault()
 	description.Attestors, description.MinPayout = attestors, int64(minDeposit)
 	// An approved binding needs no second approval.
-	if backing, _ := s.api.GetBacking(s.ctx, request); proto.Equal(backing.GetVault(), description) && (!isTakeover || !backing.RequiresUnusedVault) {
+	if backing, _ := s.api.GetBacking(s.ctx, request); proto.Equal(backing.GetVault(), description) && (!isTakeover || backing.FirstIncarnationId == 0) {
 		return nil
 	}
 	_, err = s.api.BindVault(s.ctx, &pb.BindVaultRequest{Ledger: request.Ledger, Vault: description, RequestId: rand.Text(), IsTakeover: isTakeover})

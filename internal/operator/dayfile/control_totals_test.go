@@ -51,6 +51,7 @@ func TestControlTotalDetectsAFaultThatLeavesAValidFile(t *testing.T) {
 func TestControlTotalDoesNotCoverACutNameOrID(t *testing.T) {
 	for _, content := range []string{
 		"id,debtor,ledger,amount,creditor\nI-1,a,1,100,firm-1\nI-2,a,1,200,firm-1",
+		commaHeader + ",urgent\nI-1,a,b,1,100,yes\nI-2,a,b,1,200,",
 		"debtor,creditor,ledger,amount,id\na,b,1,100,I-100\na,b,1,200,I-20",
 	} {
 		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{IsImport: true, ExpectedTotals: []string{"300"}}, content)

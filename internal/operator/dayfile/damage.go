@@ -65,7 +65,9 @@ func (r *row) findCutColumn() string {
 			isWhole = int(r.getLedger())*10 > len(t.format.DecimalPlaces)
 		case "value_date":
 			isWhole = len(lastCell) >= len(time.DateOnly)
-		case "at_ms", "currency", "reference", "counterparty_id", "urgent", "deadline":
+		case "urgent", "deadline":
+			isWhole = lastCell != ""
+		case "at_ms", "currency", "reference", "counterparty_id":
 			isWhole = true
 		}
 		if !isWhole {

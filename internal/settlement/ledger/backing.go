@@ -60,9 +60,9 @@ func (l *Ledger) bindVault(command *pb.BindVaultRequest) *pb.LedgerResult {
 		return &pb.LedgerResult{Error: err}
 	}
 	switch {
-	case proto.Equal(l.backing.GetVault(), vault) && command.IsTakeover && l.backing.RequiresUnusedVault:
+	case proto.Equal(l.backing.GetVault(), vault) && command.IsTakeover && l.backing.FirstIncarnationId != 0:
 		l.backing = proto.CloneOf(l.backing)
-		l.backing.RequiresUnusedVault = false
+		l.backing.FirstIncarnationId = 0
 		return &pb.LedgerResult{}
 	case proto.Equal(l.backing.GetVault(), vault):
 		return &pb.LedgerResult{Duplicate: true}
@@ -75,7 +75,9 @@ func (l *Ledger) bindVault(command *pb.BindVaultRequest) *pb.LedgerResult {
 	l.backing = &pb.Backing{Vault: vault}
 	l.replaceIncarnation(l.timeMS)
 	// A ledger that is suspended after a restore or an accepted loss may have lost its own binding.
-	l.backing.RequiresUnusedVault = l.version >= machine.VersionVaultTakeovers && !command.IsTakeover && !l.paymentsSuspended && !l.awaitsCompletion
+	if l.version >= machine.VersionVaultTakeovers && !command.IsTakeover && !l.paymentsSuspended && !l.awaitsCompletion {
+		l.backing.FirstIncarnationId = l.backing.IncarnationId
+	}
 	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_VaultId{VaultId: vault.Id}})
 	return &pb.LedgerResult{}
 }

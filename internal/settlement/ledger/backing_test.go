@@ -423,6 +423,17 @@ func TestNewBindingRefusesTheEventsOfAnotherClustersVault(t *testing.T) {
 	}
 }
 
+func TestRestoreLetsANewBindingAcceptOnlyItsOwnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	ownID := f.readBacking(0).Backing.IncarnationId
+	f.applyLossEntry(lossEntries["restore"])
+	f.asMember("a").attestEvent(&pb.ChainEvent{Sequence: 1, IncarnationId: 2}, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	f.applyChainEvent(&pb.ChainEvent{IncarnationId: ownID})
+	f.startIncarnation()
+}
+
 func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
 	t.Parallel()
 	for version, expectedCount := range map[uint8]uint64{machine.VersionWithdrawalAddresses - 1: 0, machine.VersionWithdrawalAddresses: 1} {

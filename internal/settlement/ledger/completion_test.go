@@ -372,6 +372,21 @@ func TestRepeatedCancellationDoesNotOvertakeAWaitingPayment(t *testing.T) {
 	f.expectFunds("dave", 40, 0, 0)
 }
 
+// No group knows whether the hold has preceded or followed the leg.
+func TestKnownIssueInferredLegPaysADebtWhoseLaterHoldIsRepeated(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	for _, id := range []string{"x", "y"} {
+		f.requireAccepted(&pb.HoldObligationCommand{RequestId: "hold-" + id, Party: "alice", Debtor: "alice", Id: id, Held: true})
+	}
+	var err error
+	if result := f.requireAccepted(buildLostLegs(buildPairLeg("s", 30))); result.Refusal != unrefused {
+		err = fmt.Errorf("refusal=%s, expected a completed leg", result.Refusal)
+	}
+	knownissue.ExpectFailure(t, "STALE_OBLIGATION", err)
+}
+
 func TestKnownIssueUnrelatedPaymentAppliesWhileALegWaits(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

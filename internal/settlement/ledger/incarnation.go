@@ -23,14 +23,15 @@ func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
 	digest := sha256.Sum256(fmt.Append(nil, l.config.ID, l.cursor, entryTimeMS))
 	l.backing = proto.CloneOf(l.backing)
 	l.backing.IncarnationId, l.backing.IsIncarnationStarted = binary.BigEndian.Uint64(digest[:])|1, false
-	l.backing.ResumesAtStart, l.backing.RequiresUnusedVault = false, false
+	l.backing.ResumesAtStart = false
 }
 
 // checkVaultUnused refuses events which show that another cluster has started its incarnation first. Two clusters share
 // only the vault, so its order of events decides which of their bindings holds.
 func (l *Ledger) checkVaultUnused(events []*pb.ChainEvent) *pb.LedgerResult {
 	index := slices.IndexFunc(events, func(event *pb.ChainEvent) bool { return event.IncarnationId != 0 })
-	if !l.backing.RequiresUnusedVault || index < 0 || events[index].IncarnationId == l.backing.IncarnationId {
+	firstID := l.backing.FirstIncarnationId
+	if firstID == 0 || index < 0 || events[index].IncarnationId == firstID || events[index].IncarnationId == l.backing.IncarnationId {
 		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
@@ -114,7 +115,7 @@ func (l *Ledger) rejectUnpaidWithdrawal(command *pb.TransferCommand) *pb.LedgerR
 // incarnation another cluster has fenced needs a new one. That cluster may have moved money, so an operator must resume it.
 func (l *Ledger) observeIncarnation(id uint64) {
 	isFenced := l.backing.IsIncarnationStarted && id != l.backing.IncarnationId
-	l.backing.IsIncarnationStarted, l.backing.RequiresUnusedVault = id == l.backing.IncarnationId, false
+	l.backing.IsIncarnationStarted, l.backing.FirstIncarnationId = id == l.backing.IncarnationId, 0
 	if isFenced && l.version >= machine.VersionFencedIncarnations {
 		l.replaceIncarnation(l.timeMS)
 		l.suspendPayments()

@@ -23,6 +23,7 @@ credited every deposit, and resumed by itself.
 
 No check at the binding can see the other cluster, so the vault's order of events decides. A binding that is no takeover, and follows no restore or accepted loss, refuses a report in which another incarnation starts
 before its own. The attestors exit on that error, and vote for such a ledger only after they have read every final event. `bind --take-over` lifts the refusal.
+An independent test showed that a restore lifted it too, so the ledger now keeps the binding's own ID across a loss (`TestRestoreLetsANewBindingAcceptOnlyItsOwnEarlierIncarnation`).
 A compare-and-swap in the contract was rejected: it would not cover deployed vaults.
 
 **Cost.** If both start within the chain's finality delay, the second fences the first once, and the first needs `ledger resume`. A direct call of `BindVault` for a used vault needs `is_takeover`.

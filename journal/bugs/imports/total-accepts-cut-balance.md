@@ -13,6 +13,7 @@
 ## A cut name, ID or ledger
 
 An independent test of imports found the same mistake within a covered file: with the right total, a debt to `firm-12` was booked to `firm-1`. The total now lifts the check only for a cut amount.
+An empty last urgency or deadline counts as cut too. A last reference does not, because it changes no payment and many whole files end in one.
 `TestControlTotalDoesNotCoverACutNameOrID`.
 
 **Cost.** A whole file that ends in such a cell without a line ending needs one, or `--disable-check control-total`, also with a total.

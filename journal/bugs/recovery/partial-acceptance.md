@@ -12,3 +12,8 @@ so it completed no lost leg, and its repetition found nothing to accept.
 
 **Later.** A run of `chaos --lose-data` failed after two of three replicas had accepted. The first error was not logged. By the code, the only one that ends the call then is a failed comparison
 of the logs, which was ignored only after every replica had accepted. One now suffices. `TestAcceptanceOfAMajorityOutlastsAFailedComparison`
+
+**The stress run** was repeated on two processes for 40 minutes each, at load averages of 100 to 470 on 32 cores, without a failure.
+
+**One acceptance listed as two.** Under such load, a test saw two adjoining losses, the second of 180 ms. Each replica takes the loss epoch from the second in which it accepts, so a late one starts a further epoch.
+The status now lists adjoining intervals as one (`TestAdjoiningLossEpochsAreListedAsOneLoss`), at no cost. With an entry between the two epochs, it still lists both. One epoch for all replicas needs a further round of calls, and was not built.

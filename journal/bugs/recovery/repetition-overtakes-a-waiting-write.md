@@ -22,4 +22,7 @@ It costs one look-up. `TestRepeatedConfirmationKeepsItsIDUntilItsWithdrawalIsRep
 
 ## Still open
 
+No group knows whether a write has preceded or followed an inferred leg. So that leg can pay a debt whose earlier cancellation waits, and a later hold or postponement that is repeated keeps its debt from it
+until that is undone (`TestKnownIssueInferredLegPaysADebtWhoseLaterHoldIsRepeated`). The first is a price of the fix above, which prevents a split cycle. Preferring debts without such a write was not built.
+
 A guess is paid at once, so one from an earlier run, before every post was repeated, can still take another cycle's debt. A further debt of that pair then completes the cycle.

@@ -211,11 +211,11 @@ type Backing struct {
 	ResumesAtStart bool `protobuf:"varint,12,opt,name=resumes_at_start,json=resumesAtStart,proto3" json:"resumes_at_start,omitempty"`
 	// The number of addresses whose first payout was the return of a deposit, from state-machine version 8 on.
 	ReturnAddressCount uint64 `protobuf:"varint,13,opt,name=return_address_count,json=returnAddressCount,proto3" json:"return_address_count,omitempty"`
-	// The binding was no takeover, and followed no restore or accepted loss. So until incarnation_id has started, the ledger refuses
-	// every report in which another incarnation starts.
-	RequiresUnusedVault bool `protobuf:"varint,14,opt,name=requires_unused_vault,json=requiresUnusedVault,proto3" json:"requires_unused_vault,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The incarnation_id of a binding that was no takeover, and followed no restore or accepted loss; 0 once any has started.
+	// Until then the ledger refuses every report whose first incarnation is neither this nor incarnation_id.
+	FirstIncarnationId uint64 `protobuf:"varint,14,opt,name=first_incarnation_id,json=firstIncarnationId,proto3" json:"first_incarnation_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Backing) Reset() {
@@ -339,11 +339,11 @@ func (x *Backing) GetReturnAddressCount() uint64 {
 	return 0
 }
 
-func (x *Backing) GetRequiresUnusedVault() bool {
+func (x *Backing) GetFirstIncarnationId() uint64 {
 	if x != nil {
-		return x.RequiresUnusedVault
+		return x.FirstIncarnationId
 	}
-	return false
+	return 0
 }
 
 // Attestation is one attestor's report of the events after Backing.last_event.
@@ -790,7 +790,7 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1f\n" +
 	"\vis_takeover\x18\x04 \x01(\bR\n" +
-	"isTakeover\"\x8a\x05\n" +
+	"isTakeover\"\x88\x05\n" +
 	"\aBacking\x12'\n" +
 	"\x05vault\x18\x01 \x01(\v2\x11.cervane.v1.VaultR\x05vault\x125\n" +
 	"\n" +
@@ -807,8 +807,8 @@ const file_cervane_v1_backing_proto_rawDesc = "" +
 	" \x01(\x04R\rincarnationId\x124\n" +
 	"\x16is_incarnation_started\x18\v \x01(\bR\x14isIncarnationStarted\x12(\n" +
 	"\x10resumes_at_start\x18\f \x01(\bR\x0eresumesAtStart\x120\n" +
-	"\x14return_address_count\x18\r \x01(\x04R\x12returnAddressCount\x122\n" +
-	"\x15requires_unused_vault\x18\x0e \x01(\bR\x13requiresUnusedVault\"s\n" +
+	"\x14return_address_count\x18\r \x01(\x04R\x12returnAddressCount\x120\n" +
+	"\x14first_incarnation_id\x18\x0e \x01(\x04R\x12firstIncarnationId\"s\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battestor\x18\x01 \x01(\tR\battestor\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +

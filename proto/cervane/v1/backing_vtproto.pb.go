@@ -193,13 +193,8 @@ func (m *Backing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequiresUnusedVault {
-		i--
-		if m.RequiresUnusedVault {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstIncarnationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIncarnationId))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -805,8 +800,8 @@ func (m *Backing) SizeVT() (n int) {
 	if m.ReturnAddressCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnAddressCount))
 	}
-	if m.RequiresUnusedVault {
-		n += 2
+	if m.FirstIncarnationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIncarnationId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1693,9 +1688,9 @@ func (m *Backing) UnmarshalVT(dAtA []byte) error {
 			}
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequiresUnusedVault", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIncarnationId", wireType)
 			}
-			var v int
+			m.FirstIncarnationId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1705,12 +1700,11 @@ func (m *Backing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstIncarnationId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.RequiresUnusedVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

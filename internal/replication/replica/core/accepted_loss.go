@@ -88,6 +88,11 @@ func (p *Position) readAcceptedLosses(reader io.Reader) (err error) {
 // listAcceptedLosses returns the operator's decisions in the applied log, in log order.
 func (c *Core) listAcceptedLosses() (losses []*pb.AcceptedLoss) {
 	for _, start := range c.applied.AcceptedLosses {
+		// A replica that accepts a second later than its peers starts a further loss epoch.
+		if len(losses) > 0 && losses[len(losses)-1].EndMs == start.PreviousTimeMS {
+			losses[len(losses)-1].EndMs = start.TimeMS
+			continue
+		}
 		losses = append(losses, &pb.AcceptedLoss{StartMs: start.PreviousTimeMS, EndMs: start.TimeMS})
 	}
 	return losses

@@ -279,3 +279,12 @@ func TestLossOfAGroupFromAnEarlierVersionIsRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestAdjoiningLossEpochsAreListedAsOneLoss(t *testing.T) {
+	t.Parallel()
+	c := &Core{}
+	c.applied.AcceptedLosses = []TermStart{{PreviousTimeMS: 10, TimeMS: 20}, {PreviousTimeMS: 20, TimeMS: 21}, {PreviousTimeMS: 30, TimeMS: 40}}
+	if losses := c.listAcceptedLosses(); len(losses) != 2 || losses[0].StartMs != 10 || losses[0].EndMs != 21 || losses[1].StartMs != 30 {
+		t.Errorf("losses=%v, expected 10 to 21, and 30 to 40", losses)
+	}
+}
