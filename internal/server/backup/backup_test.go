@@ -41,8 +41,8 @@ const (
 type faultyStore struct {
 	objectstore.Store
 	putBytes, remainingWrites atomic.Int64
-	// beforeManifest, unless it is nil, precedes each write of a manifest.
-	beforeManifest func()
+	// beforeManifest and beforeChunk, unless they are nil, precede each write of such an object.
+	beforeManifest, beforeChunk func()
 }
 
 var errInjected = errors.New("injected failure")
@@ -53,6 +53,9 @@ func (s *faultyStore) PutObject(ctx context.Context, name string, content []byte
 	}
 	if s.beforeManifest != nil && strings.HasPrefix(name, "manifests/") {
 		s.beforeManifest()
+	}
+	if s.beforeChunk != nil && strings.HasPrefix(name, "chunks/") {
+		s.beforeChunk()
 	}
 	s.putBytes.Add(int64(len(content)))
 	return s.Store.PutObject(ctx, name, content)

@@ -1,10 +1,14 @@
 package backup_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,4 +159,47 @@ func TestLocationKeepsItsRetentionUnlessAClaimNamesOne(t *testing.T) {
 			t.Errorf("ClaimLocation({%v}) = {%v}, %v; expected retention_ns=%d", step.claim, actual, err, step.expected)
 		}
 	}
+}
+
+func TestLocationThatWasDeletedDuringACopyStartsAgain(t *testing.T) {
+	for _, isClaimedFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_claimed_first=", isClaimedFirst), func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.appendEntries(time.Second, ledger, shard)
+			f.copyArchives()
+			f.appendEntries(time.Second, ledger, shard)
+			f.objects.beforeChunk = sync.OnceFunc(func() { require.NoError(t, os.RemoveAll(f.directory)) })
+			requireErrorText(t, f.copier.CopyArchives(t.Context()), "changed during the copy")
+			if isClaimedFirst {
+				require.NoError(t, f.claimWithoutKey())
+			}
+			f.copyArchives()
+			f.requireState(time.Time{}, 20, 20)
+			if descriptor, err := f.repository.CheckDescriptor(t.Context()); err != nil || descriptor.IsUnclaimed == isClaimedFirst {
+				t.Errorf("descriptor=%+v and error=%v, expected is_unclaimed=%t", descriptor, err, !isClaimedFirst)
+			}
+		})
+	}
+}
+
+func TestLocationWithAForeignObjectIsRefused(t *testing.T) {
+	const ageHeader = "age-encryption.org/v1\n"
+	for name, content := range map[string]string{
+		"chunks/notes.age": ageHeader, "chunks/" + strings.Repeat("0", 64): "text", "manifests/notes": ageHeader,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			require.NoError(t, f.objects.PutObject(t.Context(), name, []byte(content)))
+			expected := name + " but no backup.json"
+			requireErrorText(t, f.copier.CopyArchives(t.Context()), expected)
+			requireErrorText(t, f.claimWithoutKey(), expected)
+		})
+	}
+}
+
+// claimWithoutKey claims the location as "backup enable" does from another host.
+func (f *fixture) claimWithoutKey() error {
+	service := &backup.Service{AuthorizeAdmin: func(context.Context) error { return nil }}
+	_, err := service.ClaimBackupDirectory(f.Context(), f.repository.NewClaimRequest(f.directory, nil))
+	return err
 }

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
@@ -14,6 +17,12 @@ import (
 
 var errUnclaimed = errors.New(`the location was found empty, so it lacks the earlier states and may be a mount point without its file system; ` +
 	`mount that, or confirm the location with "cervane backup enable"`)
+
+// ageHeader starts every encrypted object.
+const ageHeader = "age-encryption.org/v1\n"
+
+// chunkName matches the results of formatChunkName.
+var chunkName = regexp.MustCompile(`^` + chunkDirectory + `/[0-9a-f]{64}$`)
 
 // Descriptor is the only plain text of a backup.
 type Descriptor struct {
@@ -82,7 +91,12 @@ func recoverDescriptor(ctx context.Context, objects objectstore.Store, loadKey f
 
 // CheckDescriptor fails unless the location holds a backup of the repository's format, cluster and key.
 func (r *Repository) CheckDescriptor(ctx context.Context) (Descriptor, error) {
-	actual, err := FindDescriptor(ctx, r.objects, func() (Key, error) { return r.key, nil })
+	actual, err := FindDescriptor(ctx, r.objects, func() (Key, error) {
+		if r.key.identity == nil {
+			return Key{}, errors.New("a claim from another host has no key to read one")
+		}
+		return r.key, nil
+	})
 	switch {
 	case err != nil:
 	case actual.ClusterID != r.descriptor.ClusterID:
@@ -110,17 +124,34 @@ func (r *Repository) openLocation(ctx context.Context) (descriptor Descriptor, i
 	if descriptor, err = r.CheckDescriptor(ctx); !errors.Is(err, fs.ErrNotExist) {
 		return descriptor, false, err
 	}
-	// The copier deletes every object in these directories that no manifest lists.
-	for _, directory := range []string{manifestDirectory, chunkDirectory} {
-		if names, err := r.objects.ListObjects(ctx, directory); err != nil {
-			return descriptor, false, err
-		} else if len(names) > 0 {
-			return descriptor, false, fmt.Errorf("the location holds %s but no %s, expected an empty one", names[0], DescriptorName)
-		}
+	if name, listError := r.findForeignObject(ctx); listError != nil {
+		return descriptor, false, listError
+	} else if name != "" {
+		return descriptor, false, fmt.Errorf("the location holds %s but no %s, expected an empty one (%s)", name, DescriptorName, err.Error())
 	}
 	descriptor = r.descriptor
 	descriptor.IsUnclaimed = true
 	return descriptor, true, r.writeDescriptor(ctx, descriptor)
+}
+
+// findForeignObject returns the name of an object that a new backup would delete and that may have a use, or "".
+// Chunks without any manifest have none. A copy leaves them if the location is deleted or unmounted meanwhile.
+func (r *Repository) findForeignObject(ctx context.Context) (string, error) {
+	names, err := r.objects.ListObjects(ctx, manifestDirectory)
+	if err != nil || len(names) > 0 {
+		return cmp.Or(names...), err
+	}
+	if names, err = r.objects.ListObjects(ctx, chunkDirectory); err != nil || len(names) == 0 {
+		return "", err
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return !chunkName.MatchString(name) }); index >= 0 {
+		return names[index], nil
+	}
+	// Other programs name their objects after digests too. A claim on the archive's host has no key to decrypt one.
+	if content, err := r.objects.GetObject(ctx, names[0]); err != nil || !bytes.HasPrefix(content, []byte(ageHeader)) {
+		return names[0], err
+	}
+	return "", nil
 }
 
 // ClaimLocation records the operator's decision to use the location, and returns the retention that then holds.

@@ -8,6 +8,7 @@
 - [Damage elsewhere kept a group from its intact copy](damage-prevents-rebuild.md)
 - [`backup status` on a damaged manifest stopped the backup](damaged-manifest-stops-copies.md)
 - [`accept-loss --without` did not wait for a silent log archive](decision-ignores-silent-archive.md)
+- [A location that was deleted during a copy was refused afterwards](deleted-location-is-refused.md)
 - [A repeated `backup enable` reset the retention, or replaced the key](enable-resets-settings.md)
 - [One small object could make a backup useless](lost-descriptor.md)
 - [Moved days were not verified, had no second copy, and could go to an empty mount point](moved-days.md)
