@@ -65,7 +65,7 @@ func (c *Client) IterateDayStatement(
 type PartialError struct{ OmittedLedgers []uint32 }
 
 func (e *PartialError) Error() string {
-	return fmt.Sprintf("the answer is partial: it lacks ledgers=%v, which are down or wait for one that is", e.OmittedLedgers)
+	return fmt.Sprintf("the answer is partial: it lacks ledgers=%v, which are down, await their lost legs or wait for such a ledger", e.OmittedLedgers)
 }
 
 // WriteDayStatement writes the file of a request that has a format. After an error, the file is incomplete. After a

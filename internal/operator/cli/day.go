@@ -43,7 +43,7 @@ func newDayCloseCommand() *cobra.Command {
 		Short: "Close a business date, which covers everything since the previous close",
 		Long: `Settlement continues meanwhile. The close also continues if this command is interrupted.
 For a date that is already closed with the same --pay-due, the command only prints the totals.
-While a ledger is down, the others close the date, and it does so after its return.`,
+While a ledger is down or awaits its lost legs, the others close the date, and it does so later.`,
 		Example: "  cervane day close 2027-01-29 --pay-due",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -65,7 +65,7 @@ While a ledger is down, the others close the date, and it does so after its retu
 func printClosedDay(s *session, day *pb.BusinessDay) error {
 	return printResult(s.command, day, func(writer io.Writer) {
 		if closed, unclosed := splitClosedLedgers(day); len(unclosed) > 0 {
-			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up.\n\n", day.Date, closed, unclosed)
+			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up and has its lost legs.\n\n", day.Date, closed, unclosed)
 		} else {
 			fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
 		}

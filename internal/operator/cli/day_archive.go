@@ -205,7 +205,7 @@ func newDayUnpaidCommand() *cobra.Command {
 	return command
 }
 
-// writeClusterUnpaid covers the ledgers that have closed the day, if one is down.
+// writeClusterUnpaid covers the ledgers that have closed the day, if one is down or awaits its lost legs.
 func writeClusterUnpaid(s *session) error {
 	listed, err := listReachableDays(s, "")
 	if err != nil {

@@ -62,8 +62,8 @@ func splitClosedLedgers(day *pb.BusinessDay) (closed, unclosed []uint32) {
 	return closed, unclosed
 }
 
-// closeReachableLedgers returns once the day is closed, or once it waits only for a ledger that is down. It first lets
-// the SDK's retries outlast a short outage.
+// closeReachableLedgers returns once the day is closed, or once it waits only for a ledger that is down or awaits its
+// lost legs. It first lets the SDK's retries outlast a short outage.
 func closeReachableLedgers(s *session, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
 	day, completeError := s.api.CloseDayAndWait(s.ctx, request)
 	if !isUnavailable(completeError) {

@@ -137,3 +137,33 @@ func TestAbandonedCompletionCutsOffTheDaysBeforeItsLegs(t *testing.T) {
 		t.Errorf("closing_balance=%d, expected 0", balance)
 	}
 }
+
+func TestDayCommandsServeTheOtherLedgersWhileALegWaits(t *testing.T) {
+	t.Parallel()
+	f, lostDate := loseDayWithUnfundedLeg(t)
+	requirePartial := func(expected string, arguments ...string) {
+		t.Helper()
+		err := f.runCommand(arguments...)
+		if err == nil || !strings.Contains(err.Error(), "partial: it lacks ledgers=[1]") || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("arguments=%q have error=%v, expected a partial answer with %q", arguments, err, expected)
+		}
+	}
+	requirePartial("CLOSED without ledgers [1]", "day", "list")
+	requirePartial(lostDate+",carol,2,", "day", "statement", "carol")
+	date := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
+	requirePartial("Closed "+date+" on ledgers [2]", "day", "close", date)
+	requirePartial(date+",carol,2,", "day", "statement", "carol", "--date", date)
+	requirePartial("date,ledger,currency", "day", "unpaid", date)
+	// Without allow_partial, CLOSED is final. Ledger 1 has kept the first day.
+	listed, err := f.api.ListDays(t.Context(), &pb.ListDaysRequest{})
+	if err != nil || listed.Days[1].Phase == pb.DayClosed || len(listed.UnreachableLedgers) > 0 {
+		t.Fatalf("ListDays = {%v}, %v; expected date=%s to be unclosed", listed, err, lostDate)
+	}
+	require.NoError(t, f.runCommand("day", "statement", "carol", "--date", listed.Days[0].Date))
+
+	f.depositFunds(1, "carol", amount)
+	_, err = completion.CompleteLegs(t.Context(), f.Access, 1)
+	require.NoError(t, errors.Join(err, f.transferToBob()))
+	require.NoError(t, f.runCommand("day", "close", date))
+	require.NoError(t, f.runCommand("day", "list"))
+}

@@ -111,11 +111,26 @@ func (c *Calendar) isSkipped(date uint32) bool {
 	return false
 }
 
-// isActive reports whether the close of date waits for ledger. It does not while the ledger is down or awaits its lost legs,
-// or while an open leg has outlasted the drain before its cut-off of that date or an earlier one.
+// isAbsent reports whether ledger takes no step of any close, because it is down or awaits its lost legs.
+func (c *Calendar) isAbsent(ledger uint32) bool {
+	return !c.isReachable(ledger) || slices.Contains(c.incompleteLedgers, ledger)
+}
+
+// listAbsentLedgers returns the absent ledgers that date covers, and that are not known to have closed it.
+func (c *Calendar) listAbsentLedgers(date uint32) (ledgers []uint32) {
+	for index, state := range c.States[:min(int(c.mergeDay(date).LedgerCount), len(c.States))] {
+		if ledger := uint32(index + 1); c.isAbsent(ledger) && !c.hasSkipped(ledger, date) && state.FindDay(date).GetPhase() != pb.DayClosed {
+			ledgers = append(ledgers, ledger)
+		}
+	}
+	return ledgers
+}
+
+// isActive reports whether the close of date waits for ledger. It does not while the ledger is absent, or while an open
+// leg has outlasted the drain before its cut-off of that date or an earlier one.
 func (c *Calendar) isActive(ledger, date uint32) bool {
 	last := c.States[ledger-1].GetLastDay()
-	return c.isReachable(ledger) && !slices.Contains(c.incompleteLedgers, ledger) && !c.hasSkipped(ledger, date) &&
+	return !c.isAbsent(ledger) && !c.hasSkipped(ledger, date) &&
 		(last.GetDrain().GetAwaitedFirstTimeoutMs() == 0 || last.Date > date)
 }
 
@@ -258,12 +273,18 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	return merged
 }
 
-// ListDays describes the days from the calendar's first date on.
-func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
+// ListDays describes the days from the calendar's first date on. It requires that every ledger has answered.
+func (c *Calendar) ListDays() []*pb.BusinessDay { return c.listDays(false) }
+
+// ListPartialDays is ListDays for any calendar. A day that lacks an absent ledger names it, and has the phase of the
+// active ledgers.
+func (c *Calendar) ListPartialDays() []*pb.BusinessDay { return c.listDays(true) }
+
+func (c *Calendar) listDays(allowPartial bool) (days []*pb.BusinessDay) {
 	var previousDate uint32
 	for _, date := range c.listDates() {
 		if date >= c.fromDate {
-			days = append(days, c.describeDay(date, previousDate))
+			days = append(days, c.describeDay(date, previousDate, allowPartial))
 		}
 		previousDate = date
 	}
@@ -277,19 +298,23 @@ func (c *Calendar) isCutOffOnInitialLedgers(date uint32) bool {
 	return ledgerCount > 0 && !slices.ContainsFunc(c.States[:min(ledgerCount, len(c.States))], lacksCutOff)
 }
 
-func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
+func (c *Calendar) describeDay(date, previousDate uint32, allowPartial bool) *pb.BusinessDay {
 	merged := c.mergeDay(date)
+	var absentLedgers []uint32
+	if allowPartial {
+		absentLedgers = c.listAbsentLedgers(date)
+	}
+	if len(absentLedgers) > 0 {
+		merged = c.mergeActiveDay(date)
+	}
 	if c.isCutOffOnInitialLedgers(date) {
 		merged.Phase = max(merged.Phase, pb.DayCutOff)
 	}
 	described := &pb.BusinessDay{
 		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
-		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: merged.Actor,
+		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: merged.Actor, UnreachableLedgers: absentLedgers,
 	}
 	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
-		if !c.isReachable(uint32(index + 1)) {
-			described.UnreachableLedgers = append(described.UnreachableLedgers, uint32(index+1))
-		}
 		day := state.FindDay(date)
 		described.Ledgers = append(described.Ledgers, &pb.BusinessDayLedger{
 			Ledger: uint32(index + 1), Phase: day.GetPhase(),

@@ -156,7 +156,7 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 	lead := calendar.GetLeadState()
 	date, scheduleErr := findDueDate(lead, calendar.timeMS)
 	// A lead ledger that lacks the latest close cannot tell that the next is overdue.
-	isKnownDue := lead.GetSchedule() != nil || !slices.Contains(calendar.incompleteLedgers, calendar.leadLedger)
+	isKnownDue := lead.GetSchedule() != nil || !calendar.isAbsent(calendar.leadLedger)
 	if date > calendar.getLastDate() && isKnownDue && !isPaused {
 		if gap := lead.UnconfirmedTimeGap; gap != nil {
 			return false, newTimeGapError(date, calendar.leadLedger, gap)
@@ -347,7 +347,7 @@ func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar)
 
 func (c *Closer) retainHistories(ctx context.Context, calendar *Calendar) *pb.Error {
 	return forEachGroup(c.environment, len(calendar.States), 1, func(ledger uint32) (err *pb.Error) {
-		if calendar.isReachable(ledger) && !slices.Contains(calendar.incompleteLedgers, ledger) && !calendar.States[ledger-1].GetRetainsHistory() {
+		if !calendar.isAbsent(ledger) && !calendar.States[ledger-1].GetRetainsHistory() {
 			_, err = advanceDay(ctx, c.environment, ledger, &pb.LedgerDay{})
 		}
 		return err

@@ -13,7 +13,7 @@
 // A cycle is whole in one day because its date is in its terms, and step 4 follows its last change on each ledger.
 // That holds whatever the shards do; the wait in step 3 only keeps the fence from refusing cycles.
 //
-// A ledger may be down, or wait for a leg in doubt. The others then take these steps without it, and it takes them later.
+// A ledger may be down, or await its lost legs or one in doubt. The others then take these steps, and it takes them later.
 // The lead ledger is ledger 1, or ledger 2 while ledger 1 is down. See journal/decisions/close-without-a-ledger.md.
 package closing
 
@@ -98,17 +98,22 @@ func (c *Calendar) BeginClose(ctx context.Context, environment Environment, requ
 }
 
 // ReadBegunDay describes date after BeginClose has succeeded. Every error is UNAVAILABLE, because OVERLOADED would say
-// that the call had no effect.
+// that the call had no effect. Without allowPartial, it fails while the day lacks an absent ledger.
 func ReadBegunDay(ctx context.Context, environment Environment, date uint32, allowPartial bool) (*pb.BusinessDay, *pb.Error) {
 	calendar, err := ReadPartialCalendar(ctx, environment, date)
-	if err == nil && (!allowPartial || len(calendar.ListDays()) == 0 || calendar.leadLedger == 0) {
+	if err == nil && (!allowPartial || len(calendar.ListPartialDays()) == 0 || calendar.leadLedger == 0) {
 		err = calendar.CheckComplete()
 	}
 	if err != nil {
 		return nil, newUnavailableError("the close of date=%s has begun, and the read of its phase failed with %v",
 			swap.FormatDate(date), err)
 	}
-	return calendar.ListDays()[0], nil
+	day := calendar.ListPartialDays()[0]
+	if !allowPartial && len(day.UnreachableLedgers) > 0 {
+		return nil, newUnavailableError("the close of date=%s has begun, and continues without ledgers=%v until their lost legs are complete",
+			day.Date, day.UnreachableLedgers)
+	}
+	return day, nil
 }
 
 func (c *Calendar) checkNewDate(date uint32) *pb.Error {

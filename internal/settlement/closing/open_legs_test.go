@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -106,5 +107,20 @@ func TestOtherLedgersCloseWhileLegOutlastsDrain(t *testing.T) {
 		f.advanceCloses()
 		f.requireLedgerPhases(monday+1, pb.DayClosed, pb.DayClosed)
 		f.requireOpenDebts(number, "new=1")
+	}
+}
+
+func TestPartialDayHasThePhaseOfTheActiveLedgers(t *testing.T) {
+	calendar := &closing.Calendar{UnreachableLedgers: []uint32{3}, States: []*pb.DayState{
+		{Days: []*pb.LedgerDay{{Date: monday, LedgerCount: 3, Phase: pb.DayClosed}}},
+		{Days: []*pb.LedgerDay{{Date: monday, LedgerCount: 3, Phase: pb.DayBegun, Drain: &pb.LegDrain{AwaitedFirstTimeoutMs: 1}}}},
+		nil,
+	}}
+	if day := calendar.ListPartialDays()[0]; day.Phase != pb.DayClosed || !slices.Equal(day.UnreachableLedgers, []uint32{3}) {
+		t.Errorf("day={%v}, expected phase=%s without ledger 3", day, pb.DayClosed)
+	}
+	calendar.UnreachableLedgers, calendar.States[2] = nil, calendar.States[0]
+	if day := calendar.ListPartialDays()[0]; day.Phase != pb.DayBegun || len(day.UnreachableLedgers) > 0 {
+		t.Errorf("day={%v} without an absent ledger, expected phase=%s", day, pb.DayBegun)
 	}
 }

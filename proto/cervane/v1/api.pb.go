@@ -2698,7 +2698,7 @@ type CloseDayRequest struct {
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Before the cut-off, pay the due debts, urgent and then oldest first, by set-off and from their debtors' free funds.
 	PayDue bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
-	// Begins the close although a ledger is down, as a schedule does.
+	// Begins the close although a ledger is down, as a schedule does, and answers while one awaits its lost legs.
 	AllowPartial  bool `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2917,7 +2917,8 @@ type ListDaysResponse struct {
 	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,5,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
 	// True until "cluster finish-upgrade". A close with pay_due is then refused, or waits if it is scheduled or has begun.
 	AwaitsUpgrade bool `protobuf:"varint,6,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
-	// If this has ledger 1, the schedule and the time zone are ledger 2's copies, if any, and an actor may be unknown.
+	// The ledgers that did not answer, and those that a listed day names. If ledger 1 did not answer, the schedule and
+	// the time zone are ledger 2's copies, if any, and an actor may be unknown.
 	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3013,7 +3014,7 @@ type GetDayStatementRequest struct {
 	PageToken   string          `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Selects the ledgers of one currency. A day then counts as closed once those have closed it.
 	Currency string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
-	// While a selected ledger is down, leaves it out, and also each ledger that has yet to close through_date.
+	// While a selected ledger is down or awaits its lost legs, leaves out each that is down or has yet to close through_date.
 	AllowPartial  bool `protobuf:"varint,7,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -148,7 +148,8 @@ type BusinessDay struct {
 	Ledgers []*BusinessDayLedger `protobuf:"bytes,5,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// The token that began the close. Absent if the cluster did, as on its schedule.
 	Actor *Actor `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
-	// With allow_partial: the ledgers that did not answer. phase is then that of the others, and not that of the day.
+	// With allow_partial: the ledgers that did not answer, or that await their lost legs and have not closed the day.
+	// phase is then that of the ledgers with which the close continues, and not that of the day.
 	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -210,15 +210,22 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	lead := calendar.GetLeadState()
+	lead, listDays := calendar.GetLeadState(), calendar.ListDays
+	if request.AllowPartial {
+		listDays = calendar.ListPartialDays
+	}
 	response := &pb.ListDaysResponse{
-		Days: calendar.ListDays(), Schedule: lead.GetSchedule(), TimeZone: lead.GetTimeZone().GetName(),
+		Days: listDays(), Schedule: lead.GetSchedule(), TimeZone: lead.GetTimeZone().GetName(),
 		UnconfirmedTimeGap: lead.GetUnconfirmedTimeGap(), AwaitsUpgrade: calendar.AwaitsUpgrade(),
-		UnreachableLedgers: calendar.UnreachableLedgers,
 	}
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
 		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
 	}
+	absent := wire.NewLedgerSet(calendar.UnreachableLedgers...)
+	for _, day := range response.Days {
+		absent |= wire.NewLedgerSet(day.UnreachableLedgers...)
+	}
+	response.UnreachableLedgers = absent.ListLedgers()
 	if !access.GetCaller(ctx).SeesEverything() {
 		for _, day := range response.Days {
 			removeTotals(day)

@@ -72,8 +72,8 @@ func (s *Service) selectLedgers(currency string) (selected wire.LedgerSet, err *
 	return selected, nil
 }
 
-// listClosedDaysOf returns the days that all of selected have closed. If mayOmit and one of those ledgers does not
-// answer, it returns the days that any of them has closed.
+// listClosedDaysOf returns the days that all of selected have closed. If mayOmit and one of those ledgers is
+// absent, it returns the days that any of them has closed.
 func (s *Service) listClosedDaysOf(ctx context.Context, selected wire.LedgerSet, mayOmit bool) ([]*pb.BusinessDay, *pb.Error) {
 	calendar, err := s.readCalendar(ctx, 0, true)
 	if err != nil {
@@ -83,9 +83,11 @@ func (s *Service) listClosedDaysOf(ctx context.Context, selected wire.LedgerSet,
 	if unreachable != 0 && (!mayOmit || unreachable == selected) {
 		return nil, pb.NewError(apierror.Unavailable, "ledgers=%v did not answer", unreachable.ListLedgers())
 	}
-	days := calendar.ListDays()
+	days := calendar.ListPartialDays()
 	for ; len(days) > 0; days = days[:len(days)-1] {
-		if closed, unclosed := splitByPhase(days[len(days)-1]); closed&selected != 0 && (unreachable != 0 || unclosed&selected == 0) {
+		last := days[len(days)-1]
+		isPartial := mayOmit && (unreachable|wire.NewLedgerSet(last.UnreachableLedgers...))&selected != 0
+		if closed, unclosed := splitByPhase(last); closed&selected != 0 && (isPartial || unclosed&selected == 0) {
 			return days, nil
 		}
 	}
