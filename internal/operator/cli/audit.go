@@ -61,8 +61,9 @@ The exit status is 0 only if every promise holds.`,
 			return err
 		}
 		// With isFallback, the start of the retained history is unknown.
+		var rereadSinceMS int64
 		if !command.Flags().Changed("reread") {
-			options.Reread = continued.isResumed() && !isFallback
+			options.Reread, rereadSinceMS = continued.isResumed() && !isFallback, sinceMS
 		}
 		options.Cursors, isFallback = continued.position.Cursors, isFallback && !continued.isResumed()
 		for _, text := range outageTexts {
@@ -78,7 +79,7 @@ The exit status is 0 only if every promise holds.`,
 		}
 		report := result.Report
 		report.CheckpointMS = continued.position.TimeMS
-		dayReport, dayError := verifyRecentDays(s, report, &continued.position, options.Reread, sinceMS)
+		dayReport, dayError := verifyRecentDays(s, report, &continued.position, options.Reread, rereadSinceMS)
 		report.ClosedDays, report.Passed = dayReport, report.Passed && dayError == nil
 		var omissionError error
 		if isFallback && report.Passed {
