@@ -112,7 +112,7 @@
 - [Only the first posting of a debt ends its window](repeated-postings.md)
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
-- [Refusing growth before a resource ends](resource-shortage.md)
+- [Refusing growth before a resource ends](resource-shortage.md) (known issue)
 - [The restart fence (S8)](restart-fence.md)
 - [A restart replays a few seconds of log](restart-time.md)
 - [Retiring a ledger, and removing a gateway or a finder](retirement.md)

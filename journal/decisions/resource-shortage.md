@@ -59,5 +59,3 @@ node above the cap, so no kernel's limit was tried. Each row is one run, with tw
 Those 64 ledgers take 4 GiB while idle, and lost nodes under a cap of that size before any post. The limits of 150 million forward-dated debts and 5 million accounts were not reached.
 
 `bench idle` took 0.6, 0.6 and 0.7 cores before, and 0.6, 0.7 and 0.7 after.
-
-One machine on which another program takes the memory now stops the posts of every ledger that has a replica there, until the operator frees or drains it.

@@ -26,6 +26,21 @@ func TestKnownIssueAmountsOfCyclesRevealNoExactBalance(t *testing.T) {
 	knownissue.ExpectFailure(t, "exact balance", err)
 }
 
+// See journal/bugs/netting/busy-pair-falls-behind.md.
+func TestKnownIssuePairWithOver8000DebtsInEachRoundTripKeepsUp(t *testing.T) {
+	t.Parallel()
+	const roundCount, debtsPerRound = 5, 12_000
+	f := newFixture(t, newConfig())
+	for range roundCount {
+		f.runBusyPairRound(debtsPerRound)
+	}
+	var err error
+	if openCount := len(f.getOpenState(1).Obligations); openCount > 2*debtsPerRound {
+		err = fmt.Errorf("open_count=%d exceeds the posts of one round trip", openCount)
+	}
+	knownissue.ExpectFailure(t, "exceeds the posts of one round trip", err)
+}
+
 // See journal/bugs/netting/dust-waits.md.
 func TestKnownIssueCycleThatLittleCashFundsIsNetted(t *testing.T) {
 	t.Parallel()

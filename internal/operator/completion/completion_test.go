@@ -515,6 +515,28 @@ func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
 	knownissue.ExpectFailure(t, `undone_leg_count=2 and reference=""`, err)
 }
 
+// The lost interval has only a duplicate, as the running gateway has seen. See journal/bugs/audit/audit-passes-unverified.md.
+func TestKnownIssueAuditPassesAnAcceptedLossOfNoWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	sendDeposit := func() {
+		_, err := f.api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "alice", Amount: amount, RequestId: "wire"})
+		require.NoError(t, err)
+	}
+	sendDeposit()
+	f.loseWrites([]string{"ledger-1"}, sendDeposit)
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	require.NoError(t, err)
+	report, violations := f.runAudit()
+	if len(violations) > 0 {
+		t.Fatalf("violations=%q, expected none beside the accepted loss", violations)
+	}
+	if !report.Passed {
+		err = errors.New("the audit has failed for the accepted loss")
+	}
+	knownissue.ExpectFailure(t, "has failed", err)
+}
+
 func TestKnownIssueFundsOfALostWithdrawalAreNotSpentAgain(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestSlowLedgerLowersTheAdmissionLimit(t *testing.T) {
@@ -186,6 +187,11 @@ func TestBurstBeyondAnAgentsCapacitySettles(t *testing.T) {
 func TestBurstForASlowerAgentSettles(t *testing.T) {
 	require.NoError(t, checkBurstSettles(t, 500, 1_500))
 	require.NoError(t, checkBurstSettles(t, 20, 60))
+}
+
+// See journal/bugs/outcomes/agent-locks-ended-legs.md.
+func TestKnownIssueBurstForAnAgentOfFewLocksSettles(t *testing.T) {
+	knownissue.ExpectFailure(t, "PARTICIPANT_TIMEOUT", checkBurstSettles(t, 4, 12))
 }
 
 // prepareBurst returns cycleCount funded submissions, each of which bob must lock.

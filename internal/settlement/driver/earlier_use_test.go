@@ -167,11 +167,16 @@ func TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger(t *testing.T) {
 	require.NoError(t, c.checkAnswer(c.prepareLocalCycle(2), time.Second, answerSettled))
 }
 
-// The shard and ledger 2 have the same state as in the preceding test, so both tests cannot pass.
-func TestKnownIssueLostIDIsKnownWithoutAnyLedgerThatHasIt(t *testing.T) {
+// The shard and ledger 2 have the same state as in the preceding test, so a fix refuses the cycles of both.
+func TestKnownIssueLostIDDoesNotSettleWithoutAnyLedgerThatHasIt(t *testing.T) {
 	c := loseSettlement(t)
 	c.cutOffLedger(1)
-	knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(c.prepareLocalCycle(2), time.Second, answerConflict))
+	result := c.submitThroughGateway(c.prepareLocalCycle(2), time.Second)
+	var err error
+	if status := result.GetCycle().GetStatus(); status != pb.CycleStatus_CYCLE_STATUS_REFUSED && result.GetError().GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+		err = fmt.Errorf("status=%s and error={%v}, expected REFUSED or ID_CONFLICT", status, result.GetError())
+	}
+	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_SETTLED", err)
 }
 
 func TestRefusalWithoutAnyOfItsLedgersSurvivesTheShardsLoss(t *testing.T) {

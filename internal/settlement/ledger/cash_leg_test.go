@@ -460,6 +460,23 @@ func TestMissingTradeLegHoldsItsSlices(t *testing.T) {
 	}
 }
 
+// See journal/bugs/moves/trade-settled-before-second-leg.md.
+func TestKnownIssueTradeCountsALegThatWasCompletedOutOfOrder(t *testing.T) {
+	t.Parallel()
+	f := newMatchedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCompletion(buildLostLegs(buildSlices("first", 0, 1, 1_000_000, 10)), pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE, false)
+	f.expectCompletion(buildLostLegs(buildSlices("second", 1, 2, 33, 10)), unrefused, false)
+	f.requireAccepted(finishCompletion)
+	f.expectFunds("bob", 33, 0, 0)
+	query := &pb.TradesQuery{Key: &pb.TradeKey{Party: "bob", Counterparty: "alice", Id: "fx"}}
+	var err error
+	if trade := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: query}}).Trades[0]; trade.SettledSliceCount != 1 {
+		err = fmt.Errorf("settled_slice_count=%d, expected the one paid slice of trade={%v}", trade.SettledSliceCount, trade)
+	}
+	knownissue.ExpectFailure(t, "settled_slice_count=0,", err)
+}
+
 func TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits(t *testing.T) {
 	t.Parallel()
 	for keptPostCount := range 3 {

@@ -678,8 +678,8 @@ func TestTransferThatFundsAPaidWithdrawalKeepsItsID(t *testing.T) {
 	olga.expectWrite(&pb.TransferCommand{RequestId: "unrelated", Payer: swap.Issuer, Payee: "carol", Amount: 1}, codePaymentsSuspended)
 }
 
-// The ledger has lost a payment of 10, a raise from 30 to 50, and the leg of 30 that followed them. It cannot tell that from
-// an overpayment; see journal/bugs/recovery/debt-closes-before-its-raise.md.
+// The ledger has lost a payment of 10, a raise from 30 to 50, and the leg of 30 that followed them. A fix needs evidence
+// of the lost payment, which this fixture must then supply; see journal/bugs/recovery/debt-closes-before-its-raise.md.
 func TestKnownIssueRepeatedPaymentIsAcceptedBeforeTheLaterRaise(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithPaidDebt(t, 30)

@@ -100,6 +100,9 @@ func TestRestoreHoldsOnlyTheNewStateInMemory(t *testing.T) {
 	reader := &heapSamplingReader{Reader: bytes.NewReader(f.takeSnapshot())}
 	initialBytes := measureHeapBytes()
 	require.NoError(t, f.ledger.Restore(reader))
+	if reader.lastBytes == 0 {
+		t.Fatal("the restore has not read to the end of its input, so the heap was not measured")
+	}
 	if growthBytes := reader.lastBytes - initialBytes; growthBytes > stateBytes/5 || f.ledger.GetStatus().OpenObligationCount != openCount {
 		t.Errorf("the restore of %d bytes takes %d more, and has status={%v}", stateBytes, growthBytes, f.ledger.GetStatus())
 	}

@@ -242,13 +242,29 @@ func TestReuseOnUnmarkedLedgersAfterARefusalIsAConflict(t *testing.T) {
 	})
 }
 
-// See journal/bugs/outcomes/reuse-overtakes-refusal.md for the proof that this test cannot pass.
-func TestKnownIssueReuseOnUnmarkedLedgersIsAConflict(t *testing.T) {
+// No gateway can know of the conflict here, so a refusal passes too. See journal/bugs/outcomes/reuse-overtakes-refusal.md.
+func TestKnownIssueReuseOnUnmarkedLedgersDoesNotSettle(t *testing.T) {
 	cluster, _ := prepareRefusal(t, 3, 4)
 	g := newGateway(t, cluster)
 	g.unreachableLedgers = []uint32{1, 2}
-	answer := g.submitCycle(preparePair(cluster, "cycle", 3, 4))
-	knownissue.ExpectFailure(t, "has answer="+answerSettled, compareAnswers(answerConflict, answer))
+	knownissue.ExpectFailure(t, "has answer="+answerSettled, checkRejected(g.submitCycle(preparePair(cluster, "cycle", 3, 4))))
+}
+
+// checkRejected accepts a refusal with any reason, and a conflict.
+func checkRejected(answer string) error {
+	if strings.Contains(answer, "REFUSED") {
+		return nil
+	}
+	return compareAnswers(answerConflict, answer)
+}
+
+// See journal/bugs/outcomes/refusal-after-conflict.md.
+func TestKnownIssueReuseWithoutItsLedgersIsAnsweredByItsBound(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	original, reuse, g := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4), newGateway(t, cluster)
+	g.requireAnswer(original, answerSettled)
+	g.unreachableLedgers = []uint32{3, 4}
+	knownissue.ExpectFailure(t, "has answer="+answerUnavailable, checkRejected(g.submitCycle(reuse)))
 }
 
 func TestKnownIssueReuseOfAnUnloggedRefusalIsAConflict(t *testing.T) {

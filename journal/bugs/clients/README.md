@@ -10,7 +10,7 @@
 - [Two members' events had one ID](shared-event-ids.md)
 - [A start from the tip skipped what followed an outage](start-during-outage.md)
 - [A start time skipped events while the group's time ran fast](start-skips-events-of-a-fast-clock.md) (known issue)
-- [A start time skipped expired events after `history_retention` was raised](start-skips-expired-events.md)
+- [A start time skipped expired events after `history_retention` was raised](start-skips-expired-events.md) (known issue)
 - [A start time skipped its first events](start-time-skips-first-events.md)
 - [Python and TypeScript had weaker copies of the Go SDK's rules](thin-sdks.md)
 - [A consumer missed that a delivered event had been undone](undone-started-entry.md)

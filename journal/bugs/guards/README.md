@@ -14,4 +14,4 @@
 - [A rejected approval of a trade came back with other terms](trade-approval-reopened.md)
 - [One operator moved or cancelled any amount through a trade](trade-avoids-threshold.md)
 - [An excluded address in mixed case was not excluded](vault-address-case.md)
-- [With approvals, one vault was bound to two ledgers](vault-bound-twice.md)
+- [With approvals, one vault was bound to two ledgers](vault-bound-twice.md) (known issue)

@@ -38,3 +38,7 @@ After an accepted loss it also lists the trades, for claims from before its peri
 An independent check of a record lost two legs of one trade on its keeper, and had funds only for the later one. Its completion settled every slice up to its last, so the trade read `SETTLED` with a tenth paid.
 Such a leg is still paid, but its slices are stored as a used ID and stay pending until the earlier ones are paid. Refusing it was rejected: `--abandon` would then leave one more cycle split.
 It costs one look-up for each confirmation. `TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits`.
+
+## Still open
+
+A trade counts only the slices before its first unpaid one, so its `paid` omits such a leg, and after `--abandon` for good: `TestKnownIssueTradeCountsALegThatWasCompletedOutOfOrder`. The balances and statements have it.

@@ -5,7 +5,7 @@
 - [Funding advice hid a ledger's outage](advice-hides-outage.md)
 - [A back-off ended early](back-off-ends-early.md)
 - [A backlog collapsed a slow cluster](backlog-collapses-slow-cluster.md)
-- [A pair with over 250 debts in each round trip fell ever further behind](busy-pair-falls-behind.md)
+- [A pair with over 250 debts in each round trip fell ever further behind](busy-pair-falls-behind.md) (known issue)
 - [An added ledger inherited a cap from another currency](cap-in-new-currency.md)
 - [The finder's checkpoint restored a rejection that a mandate had ended](checkpoint-ignores-mandate.md)
 - [An escrow cap or the dust rule blocked funded cycles](dust-blocks-funded-cycles.md)

@@ -17,3 +17,7 @@
 **Cost.** The first run cleared 0.25% more value than the second; its backlog let it net later debts together. An entry reads up to 32,000 obligations more, and the journal has a new kind of record from state-machine version 8 on.
 
 **Tests.** `TestPairWithOver250DebtsInEachRoundTripKeepsUp` and the others of `lookahead_test.go`, in `finder` and in `ledger`.
+
+## Still open
+
+The lookahead ends at 8,000 obligations, so a busier pair falls behind as before: `TestKnownIssuePairWithOver8000DebtsInEachRoundTripKeepsUp`. A ledger with over 128 busy pairs in one entry reports none.

@@ -2,7 +2,7 @@
 
 - [An added shard refused its first cycles](added-shard-refuses-cycles.md)
 - [One dead ledger stopped an agent on every ledger](agent-blocked-by-dead-ledger.md)
-- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md)
+- [An agent's locks queued behind those of aborted attempts](agent-locks-ended-legs.md) (known issue)
 - [Eight dead ledgers starved an agent's locks on healthy ledgers](agent-starved-by-many-dead-ledgers.md)
 - [A refund by the shard loses the lock reports](cancellation-drops-lock-reports.md)
 - [A shard held an escrow although every ledger had answered EXPIRED](cancellation-needed-stopped-ledger.md)
@@ -29,7 +29,7 @@
 - [A refund changes its cycle ID](refund-changes-cycle-id.md)
 - [A refund's record expires during its ledger's outage](refund-record-expires.md)
 - [After a shard's loss, the repetition of a refunded submission settled](refunded-repetition-settles.md)
-- [A reuse got ID_CONFLICT first and REFUSED later](refusal-after-conflict.md)
+- [A reuse got ID_CONFLICT first and REFUSED later](refusal-after-conflict.md) (known issue)
 - [A refusal changed its cycle ID when its shard returned](refusal-changes-cycle-id.md)
 - [After a shard's loss, a refused submission settled, and a reuse took its ID](refusal-lost-with-shard.md) (known issue)
 - [The repetition of a refused submission got ID_CONFLICT](refusal-without-marker.md)

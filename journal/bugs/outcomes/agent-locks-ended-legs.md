@@ -59,6 +59,7 @@ An absent agent, and one that declines a cycle while it keeps up with the others
 
 **Cost.** Such a cycle can reserve its other payers' funds again and again for up to 25 s, and so can one that an agent with a backlog declines. Only operators submit cycles. Nothing changes for found cycles.
 On real processes, a burst of 800 cycles for an agent that accepted 200 of each later attempt settled in 9.8 s, with up to five attempts, and passed the audit (one run).
-An agent that spends all of `lock_timeout` on the locks of aborted first attempts still counts as absent; the SDK's agent drops those.
+An agent that spends all of `lock_timeout` on the locks of aborted first attempts still counts as absent; the SDK's agent drops those. So does one that locks fewer than 8 legs in that time:
+`TestKnownIssueBurstForAnAgentOfFewLocksSettles`.
 
 **Tests.** `TestBurstForASlowerAgentSettles`, `TestAgentWithoutABacklogThatDeclinesGetsNoFurtherAttempt` and `TestBurstIsRefusedOnceItsAgentStops`.

@@ -55,7 +55,7 @@ the status, and keep the first digest.
   (`TestKnownIssueRefusalIsReadWithoutItsShardAfterALossAndAReuse`). Not tried: keep the first digest.
 - A deferred marker has no hashlock, so its repetition gets a new cycle ID (`TestKnownIssueRefusalWithOnlyMarkersKeepsItsCycleIDAfterAShardsLoss`).
   Not tried: store it in the marker.
-- A reuse wholly on other ledgers [takes the ID](refusal-lost-with-shard.md#what-no-protocol-can-fix) while all of the first cycle's are unreachable.
+- A reuse wholly on other ledgers [takes the ID](refusal-lost-with-shard.md#still-open) while all of the first cycle's are unreachable.
 
 ## Later
 

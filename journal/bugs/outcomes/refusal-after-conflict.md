@@ -36,6 +36,6 @@ without the shard and without one ledger reports `REFUSED`, while another, which
 
 **Not built.** Storing the record on another ledger would keep the answer prompt, but would rename a refusal that the unreachable ledgers hold.
 
-**Cost.** A reuse waits while all of its own ledgers are unreachable, and is `UNAVAILABLE` at the outcome's bound. `TestReuseOfASettledIDIsAConflict` had required the conflict there, but that gateway sees the same as in the bug.
+**Cost.** A reuse waits while all of its own ledgers are unreachable, and is `UNAVAILABLE` at the outcome's bound (`TestKnownIssueReuseWithoutItsLedgersIsAnsweredByItsBound`). `TestReuseOfASettledIDIsAConflict` had required the conflict there, but that gateway sees the same as in the bug.
 
 **Tests.** `TestRefusedReuseGetsNoConflictWithoutItsLedgers` and `TestConflictAwaitsItsRecord`.

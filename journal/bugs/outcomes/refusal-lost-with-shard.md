@@ -32,14 +32,15 @@ One run of each build on real processes, on a shared machine, with batches of 30
 back without an acceptance, which a real group does not serve. `TestRefusalWithoutALedgerIsReadFromTheOtherLedgers` and
 `TestLostRefusalIsRepeatedAfterAReuse` cover the gateway.
 
-## What no protocol can fix
+## Still open
 
-The ID counts as new if no ledger with a trace of it answers (`TestKnownIssueLostIDIsKnownWithoutAnyLedgerThatHasIt`). That includes a
+The ID counts as new if no ledger with a trace of it answers (`TestKnownIssueLostIDDoesNotSettleWithoutAnyLedgerThatHasIt`). That includes a
 refusal by a shard that reached no ledger at all.
 
-**No fix exists.** In that test, only ledger 1 has the trace, and it is cut off. `TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger`
+In that test, only ledger 1 has the trace, and it is cut off. `TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger`
 runs the same steps without the first use. The shard and ledger 2 have the same state and get the same answers in both, so they decide
-alike. The second must settle, because the other ledgers keep settling during one ledger's outage.
+alike. That was first listed as impossible to fix, but the brief allows both to be refused. For `id_retention` after a loss, the shard could refuse a client's unknown ID while any ledger is unheard.
+Each ledger's outage in that period would then stop every submitted cycle of that shard. A refusal that no ledger has stored needs more: IDs that name the shard's incarnation. Neither was built.
 
 ## Later
 

@@ -19,12 +19,7 @@ can then have an outcome under it. The same race had four more paths:
 | A gateway that reached no group hands the shard a refusal of the reuse. | Such a refusal is unmarked, and goes through the ledgers like one at admission. |
 | The shard fails after it has admitted the reuse. | A gateway ignores the attempts that a marker of other content has stopped. |
 
-**What is left.** The shard reads only the ledgers of the reuse. If it reaches none that the gateway has marked, the reuse keeps
-the ID. No protocol prevents that. Let a partition separate a gateway and ledgers 1 and 2 from the shard and ledgers 3 and 4. The gateway must
-refuse the original within its bound. The other side holds the same as if the original did not exist, and must settle the reuse. The ID then has two
-outcomes, and that side cannot tell a repetition of the original from a new reuse. Only its answer after the partition could be improved.
-
-`TestKnownIssueReuseOnUnmarkedLedgersIsAConflict` shows that partition.
+**What is left.** The shard reads only the ledgers of the reuse. If it reaches none that the gateway has marked, the reuse [keeps the ID](#across-a-partition).
 
 **Failed attempt.** Before it answered `ID_CONFLICT`, a gateway read the submission's ledgers, and returned the refusal if a marker
 had its digest. `TestKnownIssueReuseOnUnmarkedLedgersDoesNotOvertakeARefusal` then passed, and `TestConflictThatWroteMarkersStaysAConflict`
@@ -37,14 +32,14 @@ the same markers. Also, the reuse had still settled under the ID.
 
 ## A reuse that settled beside a reachable marker
 
-**Found by** a review of the proof above. It covers only a complete partition.
+**Found by** a review of that remainder, which had been taken to need a complete partition.
 
 **Symptom.** A gateway reached neither the shard nor ledgers 3 and 4, and answered `REFUSED`. A reuse on those two, sent at once through a gateway that reached every group, was `SETTLED`.
 
 **Cause.** Gateways collect such refusals from the ledgers once a second, and the answer did not wait for that.
 
 **Fix.** If any ledger of the cluster lacks the marker, the answer waits 3 s, which is the longest interval between two collections. Each gateway that hears a marked ledger then has the refusal, and
-sends it to the shard ahead of the reuse. A reuse that is sent before the answer is concurrent, and may count as the first use, as in [the other proof](one-id-two-verdicts.md#what-no-protocol-can-fix).
+sends it to the shard ahead of the reuse. A reuse that is sent before the answer is concurrent, and may count as the first use, as in [this proof](one-id-two-verdicts.md#what-no-protocol-can-fix).
 
 **Not built.** Waiting for the ledger's confirmation that the shard has logged the refusal needs the same timeout, because the shard may be down. Having the shard read every ledger for each submitted cycle
 would cost every cycle a read of 14 groups.
@@ -53,16 +48,13 @@ would cost every cycle a read of 14 groups.
 
 **Test.** `TestReuseOnUnmarkedLedgersAfterARefusalIsAConflict`.
 
-## What no protocol can fix
+## Across a partition
 
-In the complete partition, the far side holds the same state as if the first use did not exist, so it cannot answer `ID_CONFLICT`. Two outcomes are avoided only if one side gives up:
+Let a partition separate a gateway and ledgers 1 and 2 from the shard and ledgers 3 and 4. The gateway must refuse the original within its bound. The far side holds the same state as if the original did not exist,
+so it cannot answer `ID_CONFLICT`. It settles the reuse, and the ID has two outcomes: `TestKnownIssueReuseOnUnmarkedLedgersDoesNotSettle`. Only the content that was reported as `SETTLED` moves money.
 
-| Side | What it would break |
-|---|---|
-| The refusing gateway gives no outcome without a majority of the ledgers | The brief's bound on every outcome |
-| The shard settles no submitted cycle while any ledger is unheard | One ledger's outage would stop the 13 others |
-
-Each content keeps its own outcome, and only the one that was reported as `SETTLED` moves money.
+That was first listed as impossible to fix. It is a choice, because the brief allows a refusal: the shard could refuse every submitted cycle while a ledger is unheard, and otherwise read each ledger's markers first.
+One ledger's outage would then stop the submitted cycles of the 13 others, but no found cycle. That was not built.
 
 ## Still open
 

@@ -14,7 +14,7 @@
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
 - [A repeated write closed a debt before its repeated raise](debt-closes-before-its-raise.md) (known issue)
-- [A group that continues empty during an upgrade ends the way back](empty-group-during-an-upgrade.md)
+- [A group that continues empty during an upgrade ends the way back](empty-group-during-an-upgrade.md) (known issue)
 - [A healthy group reported a loss during a start](false-loss-report.md)
 - [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)
 - [The first loss report undid a later change of members](first-report-adds-removed-member.md)

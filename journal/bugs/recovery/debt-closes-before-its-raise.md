@@ -11,8 +11,11 @@ A payment beyond the unpaid part gets the retryable `PAYMENTS_SUSPENDED`. Raisin
 
 **Cost.** Two records in history for each tracked part. A mistaken overpayment of such a debt also gets the retryable code.
 
-**Why that payment cannot be accepted at once.** The copy has a debt of 30, and the completed leg pays 30. In one history, the ledger has lost a payment of 10 and a raise to 50.
+**Why that payment is not accepted at once.** The copy has a debt of 30, and the completed leg pays 30. In one history, the ledger has lost a payment of 10 and a raise to 50.
 In another it has lost neither, and the debtor sends that payment for the first time, or repeats one that the closed debt had rejected. The ledger's state, the other groups' records and the request
 are equal in both, so the answer is too. Accepting it pays 40 for a debt of 30 in the second, and rejecting it finally loses a payment in the first. Only a retryable answer is right in both.
+
+That was first listed as impossible to fix, but the requests are equal only because a confirmation carries no proof. A signed receipt, which the repetition presents, would tell the two apart. It was not built:
+`TestKnownIssueRepeatedPaymentIsAcceptedBeforeTheLaterRaise`.
 
 **Tests.** `TestRepeatedRaiseFollowsAPaymentThatClosedTheRemainder`, `TestRepeatedRaiseFollowsAReductionThatClosedTheDebt`, `TestRepeatedPaymentKeepsItsIDUntilTheRaiseIsRepeated`.

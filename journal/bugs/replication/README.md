@@ -21,7 +21,7 @@
 - [`cluster accept-loss` succeeded and left the group fenced](early-accept-loss.md)
 - [A node that restarts early in an upgrade cannot write](early-restart-during-upgrade.md)
 - [A follower whose reads hung made statements and lists fail](follower-with-hung-reads.md)
-- [A full disk ended a node, and nothing repaired it](full-disk.md)
+- [A full disk ended a node, and nothing repaired it](full-disk.md) (known issue)
 - [One disk from before an accepted loss fenced a healthy group](gap-before-accepted-loss.md)
 - [The handover skips an old member with network latency](handover-skips-lagging-member.md)
 - [A member with a hung disk was ready, and could block an election](hung-disk.md)
@@ -30,7 +30,7 @@
 - [A group that restarted from genesis ignored late witnesses](late-witness-empty-group.md)
 - [A late witness was ignored after a start with slow clocks](late-witness-slow-clock.md)
 - [A leader whose reads hung kept the leadership](leader-read-hang.md)
-- [A logged commit replaced a follower's evidence of a rollback](logged-commit-hides-a-lost-one.md)
+- [A logged commit replaced a follower's evidence of a rollback](logged-commit-hides-a-lost-one.md) (known issue)
 - [An accepted loss was guessed from the increase of the term](loss-guessed-from-terms.md)
 - [A majority that had lost a commit quarantined its holder](lost-commit-holder-quarantined.md)
 - [A mark outlived the move of its data directory](mark-of-moved-directory.md) (known issue)

@@ -22,3 +22,6 @@ violations had a load average of about 60. They do not rule out another cause.
 **Not shown.** These failures were not reproduced, so that cause is likely but unconfirmed. `cervane chaos --seed 9122 --rate 2000 --duration 40s --set ledger_count=4` on one core passed
 its audit before and after the fix (one run each). From submission to settlement, its slowest cycle took 35.5 s before and 21.3 s after; 2,701 and 773 cycles were refunded.
 The slowest debt waited 113 s and 159 s. A node that gets no CPU time for seconds still counts as paused, and calls to it time out.
+
+**Seen again.** `go run ./test/blackbox --seed 5811 --set first_timeout=6s --set stagger=1s --duration 60s`, at its default of 2,000 cycles/s on three cores of a busy machine, had 5,306 late outcomes with 10f56ee4
+and 2,548 with a later build (one run each). Every other promise held.

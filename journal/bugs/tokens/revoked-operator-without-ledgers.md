@@ -18,8 +18,11 @@ gateway only. When a ledger answers, it is passed on, or dropped if its caller i
 
 **Tests.** `TestRevokedTokenCallsNoWriteMethodOnAGatewayWithoutLedgers` and `TestRevocationDuringAnOutageOfEveryLedgerActsAndIsPassedOn`.
 
-## What no protocol can fix
+## Still open
 
 Such a gateway also withholds a cycle that its shard has logged (`TestKnownIssueGatewayWithoutLedgersReadsCyclesFromTheirShard`). Let it reach only the shards. In E1 every ledger is down, and the caller's token is valid.
-In E2 the ledgers run beyond a partition, where another gateway has confirmed that token's revocation, as it must while shard 1 is unreachable. The gateway and the shards hold the same in both. An answer in E1 is
+In E2 the ledgers run beyond a partition, where another gateway has confirmed that token's revocation, as it does while shard 1 is unreachable. The gateway and the shards hold the same in both. An answer in E1 is
 therefore an answer to a revoked token in E2, with every member's cycles if that is an operator's. The client gets the outcome from any gateway that hears a ledger.
+
+That was first listed as impossible to fix, but E2 is a choice. The brief bounds every outcome, and does not require a revocation to complete without a shard. One could stay `is_incomplete` until a shard has its copy,
+and such a gateway could read that copy. That was not built.

@@ -47,8 +47,16 @@ func TestKnownIssueRebootWithEveryClockAheadKeepsTheTime(t *testing.T) {
 
 func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {
 	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
-	g.offerLoad(leader, 12*time.Second)
-	knownissue.ExpectFailure(t, "stalled or behind", followers[0].core.CheckProgress(g.getInstant()))
+	g.transfersSnapshots = true
+	if share := g.offerLoad(leader, 12*time.Second); share > 0 {
+		t.Fatalf("the leader has refused_share=%.2f, expected 0", share)
+	}
+	var err error
+	for step := 0; step < 50 && err == nil; step++ {
+		err = followers[0].core.CheckProgress(g.getInstant())
+		g.offerLoad(leader, 100*time.Millisecond)
+	}
+	knownissue.ExpectFailure(t, "stalled or behind", err)
 }
 
 func TestKnownIssueLastingStepOfMostClocksLeavesNoLead(t *testing.T) {

@@ -24,8 +24,11 @@ func TestKnownIssueRevokedTokenReadsNothingBeyondAPartition(t *testing.T) {
 	f.KillNodes("ledger/2")
 	restartLedger()
 	restartGateway()
+	// A fix refuses every token's read of an account here, but no read of legs.
+	clustertest.WaitUntil(t, func() error {
+		return apitest.GetError(f.Operator.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Ledger: 3, Participant: "alice"}))
+	})
 	key := &pb.GetAccountRequest{Ledger: 3, Participant: "alice"}
-	clustertest.WaitUntil(t, func() error { return apitest.GetError(f.Operator.GetAccount(ctx, key)) })
 	var failure error
 	if account, err := f.Operator.WithToken(token).GetAccount(ctx, key); err == nil {
 		failure = fmt.Errorf("a revoked token has read balance=%d", account.Balance)
