@@ -65,7 +65,7 @@ type ShortageReport struct {
 	Resources []string `protobuf:"bytes,1,rep,name=resources" json:"resources,omitempty"`
 	// What the processes that share the node's memory can still take before it is short. Absent if that is unknown.
 	SpareMemoryBytes *int64 `protobuf:"varint,2,opt,name=spare_memory_bytes,json=spareMemoryBytes" json:"spare_memory_bytes,omitempty"`
-	// What a ledger's replica will need for its deferred obligations once they are due.
+	// What a ledger's replica will need for the deferred obligations of the day on which most of them are due.
 	DeferredMemoryBytes int64 `protobuf:"varint,3,opt,name=deferred_memory_bytes,json=deferredMemoryBytes" json:"deferred_memory_bytes,omitempty"`
 	// What they will need in each finder.
 	DeferredFinderBytes int64 `protobuf:"varint,4,opt,name=deferred_finder_bytes,json=deferredFinderBytes" json:"deferred_finder_bytes,omitempty"`
@@ -520,7 +520,11 @@ type NodeStatus struct {
 	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive" json:"archive,omitempty"`
 	Stages  []*StageLoad   `protobuf:"bytes,81,rep,name=stages" json:"stages,omitempty"`
 	// The node's disk is full, so its role does not run. No field describes its data.
-	IsSuspended   bool `protobuf:"varint,88,opt,name=is_suspended,json=isSuspended" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,88,opt,name=is_suspended,json=isSuspended" json:"is_suspended,omitempty"`
+	// The reason for each resource of which the node is short, such as "memory".
+	Shortages map[string]string `protobuf:"bytes,95,rep,name=shortages" json:"shortages,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What a gateway refuses because of shortages, with one sentence for each cause.
+	WriteRefusals []string `protobuf:"bytes,96,rep,name=write_refusals,json=writeRefusals" json:"write_refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +725,20 @@ func (x *NodeStatus) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *NodeStatus) GetShortages() map[string]string {
+	if x != nil {
+		return x.Shortages
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetWriteRefusals() []string {
+	if x != nil {
+		return x.WriteRefusals
+	}
+	return nil
 }
 
 // StageLoad has the totals of one stage of a node since its start, and the present length of its queue.
@@ -1253,7 +1271,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xc3\a\n" +
+	"\x14RaiseVersionResponse\"\xed\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1282,7 +1300,12 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12-\n" +
 	"\x06stages\x18Q \x03(\v2\x15.cervane.v1.StageLoadR\x06stages\x12!\n" +
-	"\fis_suspended\x18X \x01(\bR\visSuspendedJ\x04\b\x11\x10\x12\"\xa9\x01\n" +
+	"\fis_suspended\x18X \x01(\bR\visSuspended\x12C\n" +
+	"\tshortages\x18_ \x03(\v2%.cervane.v1.NodeStatus.ShortagesEntryR\tshortages\x12%\n" +
+	"\x0ewrite_refusals\x18` \x03(\tR\rwriteRefusals\x1a<\n" +
+	"\x0eShortagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x11\x10\x12\"\xa9\x01\n" +
 	"\tStageLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fbusy_seconds\x18\x02 \x01(\x01R\vbusySeconds\x12\x1d\n" +
@@ -1353,7 +1376,7 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cervane_v1_admin_proto_goTypes = []any{
 	(*WatchShortageRequest)(nil),    // 0: cervane.v1.WatchShortageRequest
 	(*ShortageReport)(nil),          // 1: cervane.v1.ShortageReport
@@ -1375,37 +1398,39 @@ var file_cervane_v1_admin_proto_goTypes = []any{
 	(*StartFaultResponse)(nil),      // 17: cervane.v1.StartFaultResponse
 	(*EndFaultRequest)(nil),         // 18: cervane.v1.EndFaultRequest
 	(*EndFaultResponse)(nil),        // 19: cervane.v1.EndFaultResponse
-	(*AcceptedLoss)(nil),            // 20: cervane.v1.AcceptedLoss
-	(*ArchiveStatus)(nil),           // 21: cervane.v1.ArchiveStatus
+	nil,                             // 20: cervane.v1.NodeStatus.ShortagesEntry
+	(*AcceptedLoss)(nil),            // 21: cervane.v1.AcceptedLoss
+	(*ArchiveStatus)(nil),           // 22: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	20, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	21, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	21, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	22, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
 	12, // 2: cervane.v1.NodeStatus.stages:type_name -> cervane.v1.StageLoad
-	14, // 3: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
-	2,  // 4: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
-	3,  // 5: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	5,  // 6: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
-	7,  // 7: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	9,  // 8: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	0,  // 9: cervane.v1.ShortageService.WatchShortage:input_type -> cervane.v1.WatchShortageRequest
-	13, // 10: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	16, // 11: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	18, // 12: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	11, // 13: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	4,  // 14: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	6,  // 15: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
-	8,  // 16: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	10, // 17: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	1,  // 18: cervane.v1.ShortageService.WatchShortage:output_type -> cervane.v1.ShortageReport
-	15, // 19: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	17, // 20: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	19, // 21: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	20, // 3: cervane.v1.NodeStatus.shortages:type_name -> cervane.v1.NodeStatus.ShortagesEntry
+	14, // 4: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	2,  // 5: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
+	3,  // 6: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
+	5,  // 7: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
+	7,  // 8: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	9,  // 9: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	0,  // 10: cervane.v1.ShortageService.WatchShortage:input_type -> cervane.v1.WatchShortageRequest
+	13, // 11: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	16, // 12: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	18, // 13: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	11, // 14: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	4,  // 15: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	6,  // 16: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
+	8,  // 17: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	10, // 18: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	1,  // 19: cervane.v1.ShortageService.WatchShortage:output_type -> cervane.v1.ShortageReport
+	15, // 20: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	17, // 21: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	19, // 22: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_admin_proto_init() }
@@ -1421,7 +1446,7 @@ func file_cervane_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

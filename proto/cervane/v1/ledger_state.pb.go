@@ -156,8 +156,10 @@ type LedgerSnapshotHeader struct {
 	FirstQualifiedIdCursor uint64 `protobuf:"varint,540,opt,name=first_qualified_id_cursor,json=firstQualifiedIdCursor,proto3" json:"first_qualified_id_cursor,omitempty"`
 	// From this deferred obligation on, urgent ones of version 7 may be in the order of routine ones.
 	FirstUnranked *DeferredPosition `protobuf:"bytes,570,opt,name=first_unranked,json=firstUnranked,proto3" json:"first_unranked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of deferred obligations by the UTC day of their due time, modulo the length. Empty if each is 0.
+	DeferredDayCounts []uint32 `protobuf:"varint,595,rep,packed,name=deferred_day_counts,json=deferredDayCounts,proto3" json:"deferred_day_counts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -361,6 +363,13 @@ func (x *LedgerSnapshotHeader) GetFirstQualifiedIdCursor() uint64 {
 func (x *LedgerSnapshotHeader) GetFirstUnranked() *DeferredPosition {
 	if x != nil {
 		return x.FirstUnranked
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetDeferredDayCounts() []uint32 {
+	if x != nil {
+		return x.DeferredDayCounts
 	}
 	return nil
 }
@@ -804,7 +813,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xce\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xff\n" +
 	"\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
@@ -833,7 +842,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\fwaiting_legs\x18\xca\x02 \x01(\v2\x17.cervane.v1.WaitingLegsR\vwaitingLegs\x124\n" +
 	"\x16completion_ended_at_ms\x18\xcb\x02 \x01(\x03R\x13completionEndedAtMs\x12:\n" +
 	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\x12D\n" +
-	"\x0efirst_unranked\x18\xba\x04 \x01(\v2\x1c.cervane.v1.DeferredPositionR\rfirstUnranked\"\xa9\x01\n" +
+	"\x0efirst_unranked\x18\xba\x04 \x01(\v2\x1c.cervane.v1.DeferredPositionR\rfirstUnranked\x12/\n" +
+	"\x13deferred_day_counts\x18\xd3\x04 \x03(\rR\x11deferredDayCounts\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
