@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -424,6 +425,36 @@ func TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother(t *testing.T) {
 		t.Fatalf("report=%+v and err=%v, expected four inferred legs", report, err)
 	}
 	f.expectBalances(map[string]int64{"erin": 0, "carol": 0, "grace": 2 * amount})
+}
+
+// Without pruning, the search spends all its guesses on members that cannot reach the cycle's last one.
+func TestGuessIsFoundBehindManyDebtsThatLeadNowhere(t *testing.T) {
+	t.Parallel()
+	f, ledgers := startFixture(t, "finder_count=1"), []uint32{1, 1, 1, 1, 1, 1, 1, 2}
+	payers := []string{"erin", "x1", "x2", "x3", "x4", "x5", "x6", "grace"}
+	f.depositFunds(1, "erin", amount)
+	f.depositFunds(2, "grace", amount)
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleFoundCycle("long", ledgers, payers...) })
+	f.postRing("long", ledgers, payers...)
+	others := []string{"erin"}
+	for index := range 40 {
+		others = append(others, fmt.Sprint("m", index))
+	}
+	var posts sync.WaitGroup
+	for index, debtor := range others {
+		for _, creditor := range others[index+1:] {
+			posts.Go(func() {
+				post := &pb.PostObligationRequest{Ledger: 1, Debtor: debtor, Id: creditor, Creditor: creditor, Amount: amount}
+				if _, err := f.api.PostObligation(t.Context(), post); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	posts.Wait()
+	if report, err := completion.CompleteLegs(t.Context(), f.Access, 1); err != nil || report.InferredLegCount != 7 {
+		t.Fatalf("report=%+v and err=%v, expected seven inferred legs", report, err)
+	}
 }
 
 func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {

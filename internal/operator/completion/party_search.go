@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,7 +14,8 @@ import (
 // No group knows the member between two lost legs of a found cycle. Any member with both debts makes the cycle whole, as
 // the finder could have chosen it. So the search takes the likeliest one, and the report names it.
 
-const maxSearchRounds = 16
+// A further round of the search starts only within both limits.
+const maxSearchRounds, maxRepeatedGuessCount = 16, 10 * maxGuessCount
 
 // ledgerPair is a pair's debts on one ledger.
 type ledgerPair struct {
@@ -33,6 +35,15 @@ type partySearch struct {
 	payers, bestPayers  []string
 	bestScore           int
 	remainingGuessCount int
+	// candidates caches listCandidates, and viablePayers isViable by leg index.
+	candidates   map[debtorAccount][]candidatePayee
+	viablePayers []map[string]bool
+}
+
+// candidatePayee is a creditor to whom a debtor owes at least the cycle's amount.
+type candidatePayee struct {
+	name          string
+	isExactAmount bool
 }
 
 // guessParties clears CauseUnknownParty of each of lost whose legs it can give parties with enough debts.
@@ -49,12 +60,13 @@ func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
 	// One cycle's likeliest member can take the only debt of another, so the cycles without parties choose first in the next round.
 	var best map[*lostCycle][]string
 	knownAmounts := s.claimedAmounts
-	for range maxSearchRounds {
+	for round, repeatedGuessCount := 0, 0; round < maxSearchRounds && repeatedGuessCount < maxRepeatedGuessCount; round++ {
 		s.claimedAmounts = maps.Clone(knownAmounts)
-		guesses, err := s.guessInOrder(ctx, unknown, c.target.Number)
+		guesses, guessCount, err := s.guessInOrder(ctx, unknown, c.target.Number)
 		if err != nil {
 			return err
 		}
+		repeatedGuessCount += guessCount
 		if len(guesses) > len(best) {
 			best = guesses
 		}
@@ -74,19 +86,21 @@ func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
 }
 
 // guessInOrder returns the payers of each of cycles for which the earlier ones have left enough debts.
-func (s *partySearch) guessInOrder(ctx context.Context, cycles []*lostCycle, ledger uint32) (map[*lostCycle][]string, error) {
-	guesses := map[*lostCycle][]string{}
+func (s *partySearch) guessInOrder(ctx context.Context, cycles []*lostCycle, ledger uint32) (guesses map[*lostCycle][]string, guessCount int, err error) {
+	guesses = map[*lostCycle][]string{}
 	for _, cycle := range cycles {
 		s.startCycle(cycle, ledger)
-		if err := s.guessPayers(ctx, slices.IndexFunc(s.payers, func(payer string) bool { return payer != "" }), len(s.payers), 0); err != nil {
-			return nil, err
+		err := s.guessPayers(ctx, slices.IndexFunc(s.payers, func(payer string) bool { return payer != "" }), len(s.payers), 0)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, 0, err
 		}
+		guessCount += maxGuessCount - s.remainingGuessCount
 		if payers := s.bestPayers; payers != nil {
 			guesses[cycle] = payers
 			s.claimDebts(cycle, ledger, func(index int, _ *pb.Leg) partyPair { return partyPair{payers[index], payers[(index+1)%len(payers)]} })
 		}
 	}
-	return guesses, nil
+	return guesses, guessCount, nil
 }
 
 func (s *partySearch) claimDebts(cycle *lostCycle, ledger uint32, getParties func(index int, leg *pb.Leg) partyPair) {
@@ -101,9 +115,10 @@ func (s *partySearch) claimDebts(cycle *lostCycle, ledger uint32, getParties fun
 // that two completions cannot choose differently. The next then reads them from the completed legs.
 func (s *partySearch) startCycle(cycle *lostCycle, ledger uint32) bool {
 	s.cycle, s.payers, s.bestPayers, s.remainingGuessCount = cycle, make([]string, len(cycle.Legs)), nil, maxGuessCount
+	s.candidates, s.viablePayers = map[debtorAccount][]candidatePayee{}, make([]map[string]bool, len(cycle.Legs))
 	for index, leg := range cycle.Legs {
 		previous := cycle.Legs[(index+len(cycle.Legs)-1)%len(cycle.Legs)]
-		if s.payers[index] = max(leg.Payer, previous.Payee); s.payers[index] == "" && min(leg.Ledger, previous.Ledger) < ledger {
+		if s.payers[index] = s.getKnownPayer(index); s.payers[index] == "" && min(leg.Ledger, previous.Ledger) < ledger {
 			return false
 		}
 	}
@@ -122,21 +137,27 @@ func (s *partySearch) guessPayers(ctx context.Context, index, legCount, score in
 	if len(leg.Allocations) > 0 {
 		return s.guessPayers(ctx, next, legCount-1, score)
 	}
-	amounts, err := s.sumNettableDebts(ctx, debtorAccount{leg.Ledger, s.payers[index]})
+	candidates, err := s.listCandidates(ctx, debtorAccount{leg.Ledger, s.payers[index]})
 	if err != nil {
 		return err
 	}
 	knownPayee := s.payers[next]
 	defer func() { s.payers[next] = knownPayee }()
-	for _, payee := range slices.Sorted(maps.Keys(amounts)) {
+	for _, candidate := range candidates {
+		payee := candidate.name
 		isCandidate := payee == knownPayee || knownPayee == "" && !slices.Contains(s.payers, payee)
-		if !isCandidate || amounts[payee] < s.cycle.Amount || s.remainingGuessCount == 0 {
+		if !isCandidate || s.remainingGuessCount == 0 {
+			continue
+		}
+		if isViable, err := s.isViable(ctx, next, payee); err != nil {
+			return err
+		} else if !isViable {
 			continue
 		}
 		s.remainingGuessCount--
 		// The finder takes the smallest of a cycle's amounts.
 		payeeScore := score
-		if amounts[payee] == s.cycle.Amount {
+		if candidate.isExactAmount {
 			payeeScore++
 		}
 		if knownPayee == "" {
@@ -157,6 +178,50 @@ func (s *partySearch) guessPayers(ctx context.Context, index, legCount, score in
 		}
 	}
 	return nil
+}
+
+// getKnownPayer returns the payer of the leg at index as the ledgers have it, or "".
+func (s *partySearch) getKnownPayer(index int) string {
+	legs := s.cycle.Legs
+	return max(legs[index].Payer, legs[(index+len(legs)-1)%len(legs)].Payee)
+}
+
+// isViable reports whether a chain of debts leads from payer, at index, to the next known party.
+func (s *partySearch) isViable(ctx context.Context, index int, payer string) (bool, error) {
+	if known := s.getKnownPayer(index); known != "" {
+		return payer == known, nil
+	}
+	if s.viablePayers[index] == nil {
+		s.viablePayers[index] = map[string]bool{}
+	}
+	isViable, isCached := s.viablePayers[index][payer]
+	if isCached {
+		return isViable, nil
+	}
+	candidates, err := s.listCandidates(ctx, debtorAccount{s.cycle.Legs[index].Ledger, payer})
+	for _, candidate := range candidates {
+		if isViable, err = s.isViable(ctx, (index+1)%len(s.payers), candidate.name); isViable || err != nil {
+			break
+		}
+	}
+	s.viablePayers[index][payer] = isViable
+	return isViable, err
+}
+
+// listCandidates is ordered by name.
+func (s *partySearch) listCandidates(ctx context.Context, debtor debtorAccount) ([]candidatePayee, error) {
+	candidates, isCached := s.candidates[debtor]
+	if isCached {
+		return candidates, nil
+	}
+	amounts, err := s.sumNettableDebts(ctx, debtor)
+	for _, name := range slices.Sorted(maps.Keys(amounts)) {
+		if amounts[name] >= s.cycle.Amount {
+			candidates = append(candidates, candidatePayee{name, amounts[name] == s.cycle.Amount})
+		}
+	}
+	s.candidates[debtor] = candidates
+	return candidates, err
 }
 
 // sumNettableDebts returns, by creditor, what a further leg of debtor can pay.

@@ -11,9 +11,10 @@ With the shard lost too, a cancellation removed the debt of a leg whose parties 
 A test of that fix showed that the finder then netted the debt before its cancellation could be repeated. So the end of the completion puts a hold on each such debt. An earlier hold would keep it from an inferred leg.
 The search repeats, for up to 16 rounds, with the cycles that found no parties first, and keeps the round that completes most.
 
-**Cost.** Members cannot cancel debts on that ledger until `complete-legs` has succeeded. The search can take 16 times as long while a cycle has no parties.
+**Cost.** Members cannot cancel debts on that ledger until `complete-legs` has succeeded.
+The rounds at first made `accept-loss` take over 400 s instead of 40 s with 8 cycles of 8 hops, as an independent test showed. The search now skips members from which no chain leads to the next known party, and starts no round after 10 million guesses.
 
-**Tests.** `TestRepeatedCancellationDoesNotOvertakeAWaitingPayment`, `TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother`.
+**Tests.** `TestRepeatedCancellationDoesNotOvertakeAWaitingPayment`, `TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother`, `TestGuessIsFoundBehindManyDebtsThatLeadNowhere`.
 
 ## A withdrawal's confirmation
 
