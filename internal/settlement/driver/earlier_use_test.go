@@ -174,7 +174,7 @@ func TestKnownIssueLostIDDoesNotSettleWithoutAnyLedgerThatHasIt(t *testing.T) {
 	result := c.submitThroughGateway(c.prepareLocalCycle(2), time.Second)
 	var err error
 	if status := result.GetCycle().GetStatus(); status != pb.CycleStatus_CYCLE_STATUS_REFUSED && result.GetError().GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
-		err = fmt.Errorf("status=%s and error={%v}, expected REFUSED or ID_CONFLICT", status, result.GetError())
+		err = fmt.Errorf("status=%s and code=%s, expected REFUSED or ID_CONFLICT", status, result.GetError().GetCode())
 	}
 	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_SETTLED", err)
 }
