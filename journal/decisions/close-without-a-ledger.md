@@ -28,6 +28,8 @@ The unit is therefore the ledger and not the currency. All ledgers still close t
 - A ledger seals its days independently, so one with a cycle in doubt no longer delays the others' next day.
 - The cluster's first day leaves out the cycles whose history has expired on any ledger. The horizon of a ledger that is down is unknown, so each
   ledger stores its own at its fence, and a currency's ledgers use the latest of theirs. They therefore wait for each other on that day alone.
+  The latest horizon of each cycle's own ledgers would do, but would release only a ledger that has shared no cycle with the absent one, and gateways with the two rules could split a cycle.
+  Assuming a horizon for the absent ledger fails too: until a gateway reaches it, it can expire any history. Neither was built.
 - The healthy ledgers keep their history from the last day that all have closed. If the absent one has lost data, the completion of its legs needs it.
 - The API fails as before without `allow_partial`, because a client that polls for `CLOSED` takes it for final. The CLI prints the partial answer and
   exits with status 1, so that a script does not store a partial statement as final.

@@ -3,6 +3,7 @@ package compatibility_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -256,7 +257,21 @@ func (r *recording) addFeatureAnswers(t *testing.T, answers answerSet, operator 
 	if r.IsBackup {
 		return // A restored ledger lists no payout until the attestors have started its incarnation.
 	}
-	addAnswers(answers, "payouts", requireValue(operator.ListPayouts(ctx, &pb.ListPayoutsRequest{Ledger: backedLedger}))(t).Payouts...)
+	addAnswers(answers, "payouts", waitForPayouts(t, operator)...)
+}
+
+// waitForPayouts outlasts a detachment from the log archive, which a slow disk can cause although every node is ready.
+func waitForPayouts(t *testing.T, operator *client.Client) (payouts []*pb.Payout) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		listed, err := operator.ListPayouts(t.Context(), &pb.ListPayoutsRequest{Ledger: backedLedger})
+		if strings.Contains(client.GetError(err).GetMessage(), "not attached to its log archive") {
+			return err
+		}
+		payouts = requireValue(listed, err)(t).Payouts
+		return nil
+	})
+	return payouts
 }
 
 // formatClosedDate returns the date that the call of sendFeatures with callNumber closes.

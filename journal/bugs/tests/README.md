@@ -6,5 +6,6 @@
 - [The manual contradicted itself](manual-contradictions.md)
 - [A paused node accepted a write](pause-returns-early.md)
 - [The test of the largest payload failed under the race detector](payload-test-under-race-detector.md)
+- [A compatibility test listed payouts while their ledger was detached](payouts-need-the-archive.md)
 - [Two tests raced with the cluster](races-in-two-tests.md)
 - [A restarted local cluster could take another cluster's port](shared-api-port.md)

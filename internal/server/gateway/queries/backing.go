@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -68,8 +69,13 @@ func requireArchived(ctx context.Context, ledger *groupclient.Ledger, result *pb
 		hasLaterLoss := slices.ContainsFunc(status.AcceptedLosses, func(loss *pb.AcceptedLoss) bool { return loss.EndMs > result.TimeMs })
 		return status.Archive != nil && status.Archive.DetachmentReason == "" && status.TimeMs >= result.TimeMs && !hasLaterLoss
 	}
-	if slices.ContainsFunc(ledger.Client.GetStatus(ctx), hasArchived) {
-		return nil
+	var reason string
+	for _, status := range ledger.Client.GetStatus(ctx) {
+		if hasArchived(status) {
+			return nil
+		}
+		reason = cmp.Or(reason, status.Archive.GetDetachmentReason())
 	}
-	return pb.NewError(apierror.Unavailable, "%s orders no payout while it is not attached to its log archive", ledger.Name)
+	return pb.NewError(apierror.Unavailable, "%s orders no payout while it is not attached to its log archive: %s",
+		ledger.Name, cmp.Or(reason, "no leader reports an archive with this state"))
 }
