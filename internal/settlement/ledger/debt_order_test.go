@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // expectPairLegPays requires that a set-off of 1 from carol to bob takes the obligation with expectedID.
@@ -80,6 +81,32 @@ func TestValueDateReleasesUrgentDebtsFirst(t *testing.T) {
 		f.expectSettled("carol", "margin", expected)
 		f.expectSettled("carol", "invoice", 10-expected)
 	}
+}
+
+func TestKnownIssueValueDateDuringTheUpgradesScanReleasesTheOldestUrgentDebtFirst(t *testing.T) {
+	t.Parallel()
+	const valueDate = presentDate + 1
+	f := newFundedFixtureInVersion(t, machine.VersionUrgentFirst-1)
+	f.advanceTo(presentMS)
+	f.depositFunds("carol", 10)
+	f.updateSettings("carol", true, 0)
+	for _, id := range []string{"older", "younger"} {
+		posts := []any{&pb.PostCommand{Debtor: "carol", Id: id, Creditor: "bob", Amount: 10, ValueDate: valueDate, Urgent: true}}
+		for index := range 60_000 {
+			posts = append(posts, &pb.PostCommand{Debtor: "dave", Id: fmt.Sprint(id, index), Creditor: "bob", Amount: 1, ValueDate: valueDate})
+		}
+		f.applyEntry(buildRequest(posts))
+	}
+	f.advanceTo(valueDate*swap.DayMS - 400)
+	f.version = machine.VersionUrgentFirst
+	for f.ledger.GetStatus().DeferredObligationCount > 0 {
+		f.advanceTo(f.timeMS + 200)
+	}
+	var err error
+	if debt := f.getObligation("carol", "older"); debt.GetSettled() == 0 {
+		err = fmt.Errorf("obligation={%v}, expected a paid one", debt)
+	}
+	knownissue.ExpectFailure(t, "expected a paid one", err)
 }
 
 func TestUpgradeRanksTheUrgentDebtsThatAreDeferred(t *testing.T) {

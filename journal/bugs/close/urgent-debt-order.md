@@ -20,3 +20,10 @@ has ever had one scans its deferred debts once, at 80,000 a second, and defers t
 which the leader then drives at four times the pace of a release. Scanning within the upgrade's entry would stop a ledger of 150 million debts for minutes.
 
 **Tests.** `TestUrgentDebtFromBeforeTheUpgradeIsReleasedFirst`, `debt_order_test.go` in `internal/settlement/ledger`, and `TestRoutineDebtIsNotPaidBeforeUrgentOne`.
+
+## Still open
+
+If a value date starts while that scan is within it, the urgent debts that it finds from then on are due at once, ahead of the older ones that it has deferred again. An independent test of the scan found that.
+
+Deferring those again too gave the right order, but released debts twice: a row with a past due time moves the release back to the start of its date, and released rows are not deleted.
+It was reverted. Before the scan, routine debts overtook every such urgent one, so the scan stays.
