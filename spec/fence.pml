@@ -96,6 +96,10 @@
 #ifndef HAS_MOVE
 #define HAS_MOVE 0
 #endif
+/* The search fails if a fenced member accepts a leadership transfer. */
+#ifndef FORBIDS_TRANSFER
+#define FORBIDS_TRANSFER 0
+#endif
 #ifndef FLAW
 #define FLAW 0
 #endif
@@ -116,6 +120,7 @@
 #define ANY_PEER_ACCEPTS_SEAL 15
 #define SEAL_KEEPS_ID 16
 #define SOURCE_KEEPS_RECORD 17
+#define ACCEPT_ANY_TRANSFER 18
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -241,6 +246,10 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define CAN_GAIN_VOTE (M.role == CANDIDATE && (P.term < M.term || P.term == M.term && !P.has_voted) && \
   ACCEPTS_TERM(P, M.term) && COVERS(M.last, P.last) && COVERS(M.last, P.required_log) && \
   ACCEPTS_SENDER && (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED && !M.is_old))
+#define CAN_CAMPAIGN(member) (ACCEPTS_TERM(member, member.term + 1) && COVERS(member.last, member.required_log))
+/* The code requires an applied entry of the member's term. A logged one admits more transfers. */
+#define ACCEPTS_TRANSFER(member) (CAN_CAMPAIGN(member) && ACCEPTS_TERM(member, member.term) && \
+  entries[member.last].term == member.term || FLAW == ACCEPT_ANY_TRANSFER)
 
 #define RAISE_TERM(member, next_term) \
   if \
@@ -307,6 +316,10 @@ inline receive_vote_request() {
      M.supporters = 0
   :: else
   fi
+}
+
+inline start_campaign(id) {
+  members[id].term++; members[id].has_voted = true; members[id].role = CANDIDATE; members[id].supporters = BIT(id)
 }
 
 inline record_answer() {
@@ -501,11 +514,7 @@ end:
   :: d_step { HAS_JUST_RESTARTED && stale_member == m -> copy_record(M.record, stale_record); stale_member = 0 }
   :: d_step { M.is_fenced && M.required_term == 0 && IS_RECORD_CONFIRMED -> resume_from_record() }
   :: ROLL_BACK(0) :: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4) :: ROLL_BACK(5) :: ROLL_BACK(6)
-  :: d_step {
-       M.term < MAX_TERM && STANDING(M.last, m) != EXCLUDED &&
-         ACCEPTS_TERM(M, M.term + 1) && COVERS(M.last, M.required_log) ->
-       M.term++; M.has_voted = true; M.role = CANDIDATE; M.supporters = BIT(m)
-     }
+  :: d_step { M.term < MAX_TERM && STANDING(M.last, m) != EXCLUDED && CAN_CAMPAIGN(M) -> start_campaign(m) }
   /* An ordinary entry keeps the standing. */
   :: d_step {
        CAN_APPEND && (entries[M.last].term != M.term || HAS_QUORUM) ->
@@ -535,7 +544,14 @@ end:
   :: d_step { HAS_SEAL && m == 1 && sealed_record.sealed_id == 0 && IS_RECORD_CURRENT(M) && !IS_CONNECTED(m) -> seal_record() }
   :: d_step { p == MEMBER_COUNT && M.skipped_peer_term == UNKNOWN_TERM -> M.skipped_peer_term = P.term + 1 }
   :: d_step { CAN_SEND_APPEND -> receive_append() }
+  /* A request can arrive at any time of the campaign, so this step also covers its repetitions. */
   :: d_step { CAN_GAIN_VOTE -> receive_vote_request() }
+  /* A fenced member accepts a leadership transfer. To an unfenced one, that is an ordinary campaign. */
+  :: d_step {
+       P.is_fenced && M.role == LEADER && P.term <= M.term && M.term < MAX_TERM && !IS_BLOCKED(M.last, p) && ACCEPTS_TRANSFER(P) ->
+       is_fence_allowed = !FORBIDS_TRANSFER; assert(is_fence_allowed);
+       P.term = M.term; start_campaign(p)
+     }
   :: d_step {
        M.is_fenced && !M.is_survey_complete && (M.answered & BIT(p)) == 0 && !(SKIPS_LAST && p == MEMBER_COUNT) ->
        record_answer(); complete_survey()
