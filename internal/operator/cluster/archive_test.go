@@ -155,7 +155,12 @@ func TestKnownIssueWholeCopyNeedsNoDecisionAfterTheLossOfAGateway(t *testing.T) 
 	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
 	requireAttached(t, started.Access)
 	destroyNodes(t, started, append([]config.NodeID{{Role: config.RoleGateway, Member: 1}}, firstLedgerIDs...))()
-	var failure error
+	knownissue.ExpectFailure(t, "not every witness confirms its copy", waitForRebuildResult(t, started))
+}
+
+// waitForRebuildResult returns nil once the first ledger is ready, or its report of an unproven copy.
+func waitForRebuildResult(t *testing.T, started *clustertest.Cluster) (failure error) {
+	t.Helper()
 	clustertest.WaitUntil(t, func() error {
 		replicaStatus := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[0]]
 		switch reason := replicaStatus.GetNotReadyReason(); {
@@ -166,7 +171,7 @@ func TestKnownIssueWholeCopyNeedsNoDecisionAfterTheLossOfAGateway(t *testing.T) 
 		}
 		return nil
 	})
-	knownissue.ExpectFailure(t, "not every witness confirms its copy", failure)
+	return failure
 }
 
 // The survivors have the same state as in the test above.
@@ -681,6 +686,39 @@ func TestRestartedGatewayConfirmsTheCopy(t *testing.T) {
 	release()
 	started.RequireReady()
 	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
+func TestRestartOfEveryProcessDuringARebuildNeedsNoDecision(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	// Each replica waits for the gateway before it installs the copy.
+	startGateway := killNodes(started, []config.NodeID{{Role: config.RoleGateway, Member: 1}})
+	destroyedIDs := slices.Concat(firstLedgerIDs, firstShardIDs)
+	destroyNodes(t, started, destroyedIDs)()
+	for _, id := range destroyedIDs {
+		clustertest.WaitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(started.GetDataDirectory(id), "replacement"))
+			return err
+		})
+	}
+	killNodes(started, append(destroyedIDs, firstArchiveID))()
+	startGateway()
+	require.NoError(t, waitForRebuildResult(t, started))
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
+func TestKnownIssueRestartOfTheArchiveBeforeARebuildNeedsNoDecision(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	release := destroyNodes(t, started, slices.Concat(firstLedgerIDs, firstShardIDs))
+	killNodes(started, []config.NodeID{firstArchiveID})()
+	release()
+	knownissue.ExpectFailure(t, "not every witness confirms its copy", waitForRebuildResult(t, started))
 }
 
 func TestGatewayThatReturnsLateConfirmsTheCopy(t *testing.T) {

@@ -159,6 +159,9 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 	if n.driveCore(func(core.Instant) { isAccepted = n.core.AcceptsArchiveCopy(header) }); !isAccepted {
 		return nil, nil
 	}
+	if err := n.store.MergeAttachment(header); err != nil {
+		return nil, err
+	}
 	n.setRebuildState(rebuildState{})
 	n.config.Logger.Warn("rebuilding from the log archive", "last", last, "copy", header)
 	witnesses.Go(func() { isProven = n.proveCopy(ctx, header) })

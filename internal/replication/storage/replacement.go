@@ -6,6 +6,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
@@ -15,6 +16,8 @@ const (
 	replacementName = "replacement"
 	// replacedName receives the replaced data inside the replacement, so that a crash leaves none of it in use.
 	replacedName = "replaced"
+	// attachedCopyName is a file with the last header that had was_attached. It is replaced with the store's data.
+	attachedCopyName = "attached_copy"
 )
 
 var replacementFormat = disk.Format{Name: "cervane-replacement", Version: 1}
@@ -31,6 +34,22 @@ func OpenReplacement(options Options) (*Store, error) {
 // RecordArchiveCopy records which copy the store holds, and whether that is proven complete. It takes effect at the next Open.
 func (s *Store) RecordArchiveCopy(header *pb.ArchiveCopyPart_Header) error {
 	return s.directory.WriteMessage(replacementName, replacementFormat, header)
+}
+
+// MergeAttachment stores header if it has WasAttached. Otherwise it sets WasAttached if the stored header describes the
+// same entries, because the log archive forgets it in a restart. See journal/bugs/recovery/restart-during-rebuild.md.
+func (s *Store) MergeAttachment(header *pb.ArchiveCopyPart_Header) error {
+	stored := &pb.ArchiveCopyPart_Header{}
+	// A damaged file counts as absent, which leaves the copy unproven.
+	exists, err := s.directory.ReadMessage(attachedCopyName, replacementFormat, stored)
+	switch {
+	case exists && err == nil && stored.LastAppendTimeMs == header.LastAppendTimeMs &&
+		proto.Equal(stored.Last, header.Last) && proto.Equal(stored.Committed, header.Committed):
+		header.WasAttached = true
+	case header.WasAttached:
+		return s.directory.WriteMessage(attachedCopyName, replacementFormat, header)
+	}
+	return nil
 }
 
 func getReplacementPath(options Options) string {

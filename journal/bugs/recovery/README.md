@@ -52,6 +52,7 @@
 - [One rejected raise blocked a remainder permanently](rejected-raise-blocks-remainder.md)
 - [A day that was closed again had a negative balance](repeated-close-is-negative.md)
 - [A repeated cancellation overtook the writes that it had followed](repetition-overtakes-a-waiting-write.md) (known issue)
+- [A restart during a rebuild left a whole copy unproven](restart-during-rebuild.md) (known issue)
 - [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [A restored ledger with a waiting leg could neither be funded nor resumed](restore-while-a-leg-waits.md)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
