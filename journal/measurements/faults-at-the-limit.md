@@ -27,7 +27,7 @@ Run 1 (d23be5a8) had 26,000 postings/s. A ramp on those machines had levelled of
 | None: a close with `--pay-due` | 7.8 s | 13.1 s | 7.1 s |
 | Power loss of all, 4 s | 23.5 s | 31.1 s | 17.6 s |
 
-**A backlog still drains slowly at the limit.** In run 1, the p99 of a posting rose from 3 to 17 s after the first power loss, and to 51 s over the next two faults, while the median stayed near 2 s until the third.
+**A backlog still drains slowly at the limit.** In run 1, the p99 of a posting rose from 3 to 17 s after the first power loss, and to 51 s over the next two faults, while no second's median exceeded 6 s before the third.
 It was back under 5 s only after the close had paid the open debts. The machines of the first two sites were 80 to 90% busy throughout. The cause of that tail was not established.
 
 **The paying close** nearly stopped netting for 23 s in run 1, and for 100 s in run 2. To measure its [shorter rounds](../decisions/close-payments.md), two further runs used the machines of run 2 at 16,000/s, without faults:
@@ -35,7 +35,7 @@ It was back under 5 s only after the close had paid the open debts. The machines
 | Code | Gap | Seconds with under a fifth of the usual cycles, in steps of 5 | Refused cycles |
 |---|---|---|---|
 | 10f56ee4 | 9.0 s | 40 | 332,000 |
-| 53235033 | 5.2 s | 5, and 15 more with under two thirds | 30,000 |
+| 53235033 | 5.2 s | 5, and 20 more with under two thirds | 30,000 |
 
 The closes of runs 1 and 2 took over five minutes each, with the power loss of all machines. The audit of run 1 took five minutes, and was bound by one core.
 The runs took 16 core-hours.

@@ -41,9 +41,6 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	amount := cmp.Or(command.Amount, target.GetAmount())
-	if rejection := l.checkDebtUnawaited(target); rejection != nil && amount < target.GetAmount() {
-		return rejection
-	}
 	switch {
 	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && (command.Operator == "" || amount > target.GetAmount()):
 		return l.rejectSuspended(command.Debtor)
@@ -74,6 +71,11 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
+	return l.writeOffObligation(command, l.checkCancellationAwaited)
+}
+
+// writeOffObligation calls checkAwaited after the checks that no deferred payment or waiting leg can change.
+func (l *Ledger) writeOffObligation(command *pb.CancelObligationCommand, checkAwaited func(debtor, id string) *pb.LedgerResult) *pb.LedgerResult {
 	parts := l.listChangeableParts(command.Debtor, command.Id)
 	if len(parts) == 0 {
 		if repeated := l.repeatCancellation(command.Debtor, l.listDebtParts(command.Debtor, command.Id)[0].id); repeated != nil {
@@ -82,11 +84,14 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		return l.rejectChange(command.Debtor, command.Id)
 	}
 	for _, part := range parts {
-		if rejection := l.checkCancellation(command, part); rejection != nil {
+		rejection := l.checkCancellation(command, part)
+		if rejection.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_CONFIRMED {
+			return cmp.Or(checkAwaited(command.Debtor, command.Id), rejection)
+		} else if rejection != nil {
 			return rejection
 		}
 	}
-	if rejection := l.checkCancellationAwaited(command.Debtor, command.Id); rejection != nil {
+	if rejection := checkAwaited(command.Debtor, command.Id); rejection != nil {
 		return rejection
 	}
 	result := accepted

@@ -278,7 +278,9 @@ func (l *Ledger) writeOffRemainder(command *pb.AmendCommand) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
 			"amount=0 is below pending=%d plus settled=%d of id=%q", target.GetPending(), target.GetSettled(), command.Id)
 	}
-	result := l.cancelObligation(&pb.CancelObligationCommand{Debtor: command.Debtor, Id: command.Id, Operator: command.Operator})
+	// As any reduction, it does not wait, or a later raise would overtake it.
+	result := l.writeOffObligation(&pb.CancelObligationCommand{Debtor: command.Debtor, Id: command.Id, Operator: command.Operator},
+		func(string, string) *pb.LedgerResult { return nil })
 	if target != nil && result.Error == nil {
 		l.recordCompletedDebt(command.Debtor, command.Id, found, 0)
 	}

@@ -333,7 +333,8 @@ func TestMembersRepeatOnlyThePaymentsThatFundAWaitingLeg(t *testing.T) {
 	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 160}))
 
 	f.expectCode(cancellation, codePaymentsSuspended)
-	f.expectCode(&pb.AmendCommand{RequestId: "amend", Debtor: "alice", Id: "invoice", Amount: 1}, codePaymentsSuspended)
+	// The completion below raises the debt again.
+	f.requireAccepted(&pb.AmendCommand{RequestId: "amend", Debtor: "alice", Id: "invoice", Amount: 1})
 	f.expectCode(&pb.SetPausedCommand{RequestId: "resume"}, codeInvalid)
 	transferFunds("dave", swap.Issuer, 1, codePaymentsSuspended)
 	transferFunds("dave", "carol", 50, codePaymentsSuspended)
@@ -370,6 +371,42 @@ func TestRepeatedCancellationDoesNotOvertakeAWaitingPayment(t *testing.T) {
 		}
 	}
 	f.expectFunds("dave", 40, 0, 0)
+}
+
+func TestRepeatedAmendmentsKeepTheirOrderWhileALegOfTheirPairWaits(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "alice", Payee: "bob", Cash: 160}))
+	for range 2 {
+		for _, amount := range []int64{10, 2000} {
+			f.executeCommand(&pb.AmendCommand{RequestId: fmt.Sprint("amend-", amount), Debtor: "alice", Id: "x", Amount: amount})
+		}
+		f.requireAccepted(finishCompletion)
+	}
+	if debt := f.getObligation("alice", "x"); debt.Amount != 2000 {
+		t.Errorf("obligation={%v}, expected amount=2000", debt)
+	}
+}
+
+func TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment(t *testing.T) {
+	t.Parallel()
+	// Without the creditor's consent to any write-off, a refused cancellation must not get the debtor a hold.
+	for minAmount, isHeld := range map[int64]bool{40: true, 100: false} {
+		f := newFundedFixture(t)
+		f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: minAmount})
+		f.acceptLoss(firstTimeoutMS)
+		cancellation := &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "x"}
+		f.expectCode(cancellation, codePaymentsSuspended)
+		f.requireAccepted(finishCompletion)
+		if debt := f.getObligation("alice", "x"); debt.HeldByDebtor != isHeld {
+			t.Errorf("obligation={%v}, expected held_by_debtor=%t", debt, isHeld)
+		}
+		if isHeld {
+			f.requireAccepted(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: minAmount})
+			f.requireAccepted(cancellation)
+		}
+	}
 }
 
 // No group knows whether the hold has preceded or followed the leg.

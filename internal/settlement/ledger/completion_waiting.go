@@ -49,22 +49,23 @@ func (w *waitingLegs) listDeferredCancellations() (keys []*pb.ObligationKey) {
 	return keys
 }
 
-// checkCancellationAwaited takes a cancellation that passes every other check. It is final, and would overtake a waiting payment
-// of its debt, or a leg whose parties are still unknown. The rejection is retryable.
+// checkCancellationAwaited returns a retryable rejection. A cancellation is final, and would overtake a waiting payment
+// of its debt, or a leg whose parties are still unknown.
 func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
 	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
 		return nil
 	}
 	l.waitingLegs.deferCancellation(debtor, id)
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-		"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs; it will then hold id=%q", l.config.ID, id)
+		"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs", l.config.ID)
 }
 
 // holdCancelledDebts ends a completion. Otherwise a cycle or a close could pay a debt before its cancellation is repeated.
 func (l *Ledger) holdCancelledDebts() {
 	for _, key := range l.waitingLegs.listDeferredCancellations() {
 		for _, part := range l.listChangeableParts(key.Debtor, key.Id) {
-			if !part.GetRecord().HasFlag(debts.FlagHeldByDebtor) {
+			// A creditor that has confirmed the whole amount has consented to no write-off.
+			if !part.GetRecord().HasFlag(debts.FlagHeldByDebtor) && getConfirmation(part).GetMinAmount() < part.GetRecord().GetAmount() {
 				l.changeObligation(part, debts.Change{
 					Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, Operator: completionOperator, SetFlags: debts.FlagHeldByDebtor,
 				})

@@ -7,7 +7,7 @@ With the shard lost too, a cancellation removed the debt of a leg whose parties 
 
 **Cause.** The ledger deferred every payment, but only the cancellations of pairs with a known waiting leg. The search gave each cycle its likeliest member, in one pass.
 
-**Fix.** No debt is cancelled while the ledger awaits its legs; a cancellation never funds one. A repeated reduction cannot go below what its debt had paid, so that rule stays.
+**Fix.** No debt is cancelled while the ledger awaits its legs; a cancellation never funds one.
 A test of that fix showed that the finder then netted the debt before its cancellation could be repeated. So the end of the completion puts a hold on each such debt. An earlier hold would keep it from an inferred leg.
 The search repeats, for up to 16 rounds, with the cycles that found no parties first, and keeps the round that completes most.
 
@@ -15,6 +15,16 @@ The search repeats, for up to 16 rounds, with the cycles that found no parties f
 The rounds at first made `accept-loss` take over 400 s instead of 40 s with 8 cycles of 8 hops, as an independent test showed. The search now skips members from which no chain leads to the next known party, and starts no round after 10 million guesses.
 
 **Tests.** `TestRepeatedCancellationDoesNotOvertakeAWaitingPayment`, `TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother`, `TestGuessIsFoundBehindManyDebtsThatLeadNowhere`.
+
+## Reductions, and confirmed debts
+
+A test of the holds found three more orders. A deferred reduction applied after its later raise, or after a cycle had paid the old amount. The cancellation of a confirmed debt got a stored `CONFIRMED`, because its payment was deferred.
+
+Reductions are no longer deferred. A repeated one is never below what its debt had paid, and the completion raises a named debt that a new one has left too small. A confirmed debt's cancellation is deferred too, and the debt is held
+if its creditor has consented to any write-off. So during a recovery, a debtor can get a hold on such a debt before it has paid the confirmed part. A new reduction can keep an inferred leg waiting until it is undone.
+`TestRepeatedAmendmentsKeepTheirOrderWhileALegOfTheirPairWaits`, `TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment`.
+
+Every one of these faults comes from deferring some repeated writes and applying others. A queue in the ledger that applies the deferred ones in order at the end of the completion would remove the class, and was not built.
 
 ## A withdrawal's confirmation
 
