@@ -6,13 +6,13 @@ The [known issues](../README.md#known-issues) describe what is open, and [the ta
 
 | Subject | State | Entries |
 |---|---|---|
-| Backups and the log archive | Fixed, except that a moved day has one copy | [backup](bugs/backup/README.md) |
-| Accepted losses and restores | The split cycles are fixed. A repeated payment can need its debt's later raise first | [recovery](bugs/recovery/README.md) |
+| Backups and the log archive | Fixed | [backup](bugs/backup/README.md) |
+| Accepted losses and restores | Fixed, except for the order of a few repeated writes, mostly with the shard lost too | [recovery](bugs/recovery/README.md) |
 | Drains, repairs and upgrades | Fixed. An orderly reboot was tested only with a mock of `systemctl` | [machines](bugs/machines/README.md) |
 | The close and the order of debts | Fixed | [close](bugs/close/README.md) |
 | Moves and trades | Fixed | [moves](bugs/moves/README.md) |
-| Guards, approvals and tokens | Fixed, except that two clusters can bind one unused vault | [guards](bugs/guards/README.md), [tokens](bugs/tokens/README.md) |
-| Backlogs and costly members | Fixed. Memory, disks and bursts of millions of debts were not reached | [admission](decisions/admission-by-capacity.md), [shares](decisions/fair-share-of-a-ledger.md) |
+| Guards, approvals and tokens | Fixed | [guards](bugs/guards/README.md), [tokens](bugs/tokens/README.md) |
+| Backlogs and costly members | Fixed, with memory and disks. A large import and a paying close still delay netting | [admission](decisions/admission-by-capacity.md), [shares](decisions/fair-share-of-a-ledger.md) |
 | The vault and imports | Fixed, except for damage that leaves no mark, and IDs that became dates | [vault](bugs/vault/README.md), [imports](bugs/imports/README.md) |
 | Events, SDKs and the console | Fixed | [clients](bugs/clients/README.md), [console](bugs/console/README.md) |
 
@@ -38,39 +38,39 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 9 | partly fixed | No resume with split cycles, payouts can be recorded; what only the lost groups knew stays lost |
 | 10 | not reached | New row and test |
 | 11 | partly fixed | As K2, whose row it shares |
-| 12 | partly fixed | `cluster backup` includes moved days; one copy until then |
+| 12 | fixed | The log archive's disk keeps a second copy |
 | 13 | partly fixed | A boot waits two minutes for NTP before it adopts a gap of an hour; a wrong source is still adopted |
-| 14 | partly fixed | Its three cases are refused, also by `net` and `replay`; damage without a mark is not |
+| 14 | partly fixed | Its three cases are refused, and a total no longer hides a cut name; damage without a mark is not |
 | 15 | fixed | The ledger resolves leading zeros; other respellings have a row |
 | 16 | fixed | The first close after a loss needs all three groups |
-| 17 | not reached | Considered; the proposed fix was judged too costly |
-| 18 | not reached | Listed again, with a test |
+| 17 | partly fixed | A refusal is stored on another ledger; not without any reachable record |
+| 18 | partly fixed | A reuse settles only beyond a partition; it can be `REFUSED` instead of `ID_CONFLICT` |
 | 19 | fixed | The reuse waits for its shard; so does a true repetition, which has a row |
 | 20 | stated limit | Impossible; has a test |
-| 21 | partly fixed | A token's expiry during the call; not a revocation or a lasting overload |
+| 21 | partly fixed | A token's expiry, a revocation and a new key; not a lasting overload |
 | 22 | not fixed | No new attempt; the only rule left refuses every client without a cluster ID |
 | 23 | partly fixed | No jump or standstill; a lasting step is followed by a tenth |
 | 24 | fixed | A paying cut-off waits for open legs |
-| 25 | partly fixed | Half-paid trades and excesses over provider limits are found; untimed outcomes, checkpoints and losses are listed |
+| 25 | partly fixed | Untimed outcomes fail, and checkpoints are reread. An accepted loss of nothing still fails |
 | 26 | fixed | The proposed command has `--due WHEN` |
-| 27 | partly fixed | A lost interval's misspelt deposit, and a binding by two clusters, remain |
+| 27 | partly fixed | Two clusters no longer share a vault. A lost interval's misspelt deposit remains |
 | 28 | stated limit | `id_retention`, 64-bit digests |
 | 29 | stated limit | A posted debt can be paid |
 | 30 | stated limit | Approvals are opt-in |
 | 31 | stated limit | Keys on machines |
 | 32 | stated limit | Data directories are not encrypted |
 | 33 | stated limit | The vault is custodial |
-| 34 | partly fixed | No funds move beyond a partition; the 2.5 s remain; new row and test |
-| 35 | not reached | New row and test |
-| 36 | not reached | Now listed, with two tests |
+| 34 | partly fixed | A confirmed revocation acts on every gateway; beyond a partition the token still reads and locks |
+| 35 | not fixed | Analysed: hiding the balance leaves fundable cycles |
+| 36 | partly fixed | Each debtor has a share of a full ledger. Value dates, shortages and quotas on each gateway remain |
 | 37 | stated limit | Deletion of an export's newest days |
-| 38 | not reached | Row moved out of the impossibilities |
-| 39 | not reached | New row, no test |
-| 40 | not reached | New row; its test shows the exit only |
+| 38 | not fixed | Analysed: it needs a retention with a gap in every reader |
+| 39 | fixed | Growth is refused before memory ends; tested with mock cgroup files |
+| 40 | partly fixed | Full disks, repair, deletion and a scrub; the log archive's files are not scrubbed |
 | 41 | partly fixed | An orderly shutdown is exempt; a crash is not |
 | 42 | stated limit | Impossible; has a test |
-| 43 | attempted | Admission by capacity fixes a likely cause; not reproduced; row without a test |
-| 44 | stated limit | Attempted; impossible while a partition may confirm without the archive |
+| 43 | attempted | Admission by capacity fixes a likely cause. The black-box check on three saturated cores still misses the bound |
+| 44 | not fixed | Impossible on three machines; a design choice on more |
 | 45 | partly fixed | As K41 |
 | 46 | partly fixed | No client sees such a cycle; it still has no outcome |
 | 47 | partly fixed | Never `IN_DOUBT`; a recent settlement can be `UNAVAILABLE` |
@@ -78,22 +78,22 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 49 | stated limit | Impossible; has a test |
 | 50 | partly fixed | The tested case; not without any marker |
 | 51 | not reached | Row with a benchmark only |
-| 52 | not reached | Listed again, with a test |
+| 52 | fixed | Several legs in flight, up to 8,000 debts in each round trip |
 | 53 | fixed | Only because the previous release is now 0.5.0; no code changed |
-| 54 | partly fixed | A majority sets the pace, and overloaded leaders and finders move. A gateway, an archive and a busy driver do not |
-| 55 | attempted | Skipping the backlog with a snapshot prolonged a failover, and was removed |
+| 54 | partly fixed | A majority sets the pace, and overloaded leaders, drivers and finders move. A gateway and an archive do not |
+| 55 | partly fixed | Its log is bounded by its disk, but it stays behind |
 | 56 | fixed | Starved roles move within a second; `slow-client-site` passes |
-| 57 | not reached | Row and test as before |
-| 58 | not reached | Row and test as before |
-| 59 | partly fixed | No restart after an error; three rows with tests for the rest |
-| 60 | not reached | Listed again, with a test |
-| 61 | partly fixed | Bursts are paced to 2,000; a slower agent has a row and a test |
-| 62 | not reached | Now listed, with a test |
+| 57 | not fixed | Designs examined, none built |
+| 58 | not fixed | Designs examined, none built |
+| 59 | partly fixed | No restart after an error, and ledger 2 confirms ledger 1's outage; rows with tests for the rest |
+| 60 | not fixed | Analysed: its case needs 20 million cycles in sequence |
+| 61 | fixed | Bursts are paced, and get further attempts |
+| 62 | not fixed | Designs examined, none built |
 | 63 | attempted | Not reproduced (no netem); row without a test |
 | 64 | fixed | The voting record keeps the bound of the last served run apart |
 | 65 | fixed | The marker keeps the time that the acceptance has given up |
 | 66 | fixed | The operator's directory keeps the accepted term; not from an older copy of it |
-| 67 | not reached | Three rows, two with tests. The variable bound and `id_retention` as a minimum are only stated in the manual |
+| 67 | not fixed | Designs examined; three rows with tests. The variable bound and `id_retention` as a minimum are only stated in the manual |
 | 68 | fixed | The watches renew their token, and the list has the missing rows |
 | 69 | not reached | One row that points to docs/performance.md |
 | 70 | fixed | With K24 |
@@ -103,4 +103,4 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 74 | not reached | A shared row, no test |
 | 75 | partly fixed | The median second has no trend; snapshots and a full disk still cause slow ones. The wait of 1,427 s was not reached |
 | 76 | not reached | The earlier fix is unconfirmed; shares a row with K77, no test |
-| 77 | partly fixed | One more cause fixed (b663fa42); the stress run was not repeated |
+| 77 | partly fixed | One more cause fixed (b663fa42); the stress run passed 80 minutes |
