@@ -584,7 +584,9 @@ type BackupManifest struct {
 	FirstTimeMs int64 `protobuf:"varint,4,opt,name=first_time_ms,json=firstTimeMs" json:"first_time_ms,omitempty"`
 	LastTimeMs  int64 `protobuf:"varint,5,opt,name=last_time_ms,json=lastTimeMs" json:"last_time_ms,omitempty"`
 	// The time of the last consistent cut, or 0 if there is none.
-	CutTimeMs     int64 `protobuf:"varint,6,opt,name=cut_time_ms,json=cutTimeMs" json:"cut_time_ms,omitempty"`
+	CutTimeMs int64 `protobuf:"varint,6,opt,name=cut_time_ms,json=cutTimeMs" json:"cut_time_ms,omitempty"`
+	// The retention at the last copy, or 0. It applies if the backup's descriptor is lost.
+	RetentionNs   int64 `protobuf:"varint,7,opt,name=retention_ns,json=retentionNs" json:"retention_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,13 @@ func (x *BackupManifest) GetLastTimeMs() int64 {
 func (x *BackupManifest) GetCutTimeMs() int64 {
 	if x != nil {
 		return x.CutTimeMs
+	}
+	return 0
+}
+
+func (x *BackupManifest) GetRetentionNs() int64 {
+	if x != nil {
+		return x.RetentionNs
 	}
 	return 0
 }
@@ -840,8 +849,10 @@ type BackupClaim struct {
 	RetentionNs int64                  `protobuf:"varint,1,opt,name=retention_ns,json=retentionNs" json:"retention_ns,omitempty"`
 	// A longer retention of the backup in the location takes precedence.
 	KeepsLongerRetention bool `protobuf:"varint,2,opt,name=keeps_longer_retention,json=keepsLongerRetention" json:"keeps_longer_retention,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// retention_ns is the present setting for this location, not a default or the setting for another.
+	IsPresentRetention bool `protobuf:"varint,3,opt,name=is_present_retention,json=isPresentRetention" json:"is_present_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BackupClaim) Reset() {
@@ -884,6 +895,13 @@ func (x *BackupClaim) GetRetentionNs() int64 {
 func (x *BackupClaim) GetKeepsLongerRetention() bool {
 	if x != nil {
 		return x.KeepsLongerRetention
+	}
+	return false
+}
+
+func (x *BackupClaim) GetIsPresentRetention() bool {
+	if x != nil {
+		return x.IsPresentRetention
 	}
 	return false
 }
@@ -1155,7 +1173,7 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\aorigins\x18\x03 \x03(\v2\x18.cervane.v1.BackupOriginR\aorigins\"F\n" +
 	"\rBackupBarrier\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xa2\x02\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc5\x02\n" +
 	"\x0eBackupManifest\x12<\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\v2\x1c.cervane.v1.BackupDeploymentR\n" +
@@ -1165,7 +1183,8 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\rfirst_time_ms\x18\x04 \x01(\x03R\vfirstTimeMs\x12 \n" +
 	"\flast_time_ms\x18\x05 \x01(\x03R\n" +
 	"lastTimeMs\x12\x1e\n" +
-	"\vcut_time_ms\x18\x06 \x01(\x03R\tcutTimeMs\"\xe8\x02\n" +
+	"\vcut_time_ms\x18\x06 \x01(\x03R\tcutTimeMs\x12!\n" +
+	"\fretention_ns\x18\a \x01(\x03R\vretentionNs\"\xe8\x02\n" +
 	"\x10ImportedCopyPart\x12;\n" +
 	"\x06header\x18\x01 \x01(\v2#.cervane.v1.ImportedCopyPart.HeaderR\x06header\x124\n" +
 	"\aentries\x18\x02 \x03(\v2\x1a.cervane.v1.StoredLogEntryR\aentries\x12#\n" +
@@ -1183,10 +1202,11 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\tR\x05keyId\x12-\n" +
-	"\x05claim\x18\x04 \x01(\v2\x17.cervane.v1.BackupClaimR\x05claim\"f\n" +
+	"\x05claim\x18\x04 \x01(\v2\x17.cervane.v1.BackupClaimR\x05claim\"\x98\x01\n" +
 	"\vBackupClaim\x12!\n" +
 	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x124\n" +
-	"\x16keeps_longer_retention\x18\x02 \x01(\bR\x14keepsLongerRetention\"?\n" +
+	"\x16keeps_longer_retention\x18\x02 \x01(\bR\x14keepsLongerRetention\x120\n" +
+	"\x14is_present_retention\x18\x03 \x01(\bR\x12isPresentRetention\"?\n" +
 	"\x16GetBackupStatusRequest\x12%\n" +
 	"\x0echecks_objects\x18\x01 \x01(\bR\rchecksObjects\"d\n" +
 	"\fBackupStatus\x12\x1a\n" +
