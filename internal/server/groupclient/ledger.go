@@ -68,17 +68,21 @@ func (l *Ledger) FetchStatus(ctx context.Context) (*pb.LedgerStatus, error) {
 
 // QueryHistoryStartMS returns the time from which no event has expired, or 0 if the ledger's release does not report it.
 func (l *Ledger) QueryHistoryStartMS(ctx context.Context) (int64, *pb.Error) {
-	query := NewStatusQuery(afterAllRevocations)
+	result, err := l.ExecuteQuery(ctx, newHistoryStatusQuery(afterAllRevocations))
+	return result.Status.GetHistoryStartMs(), err
+}
+
+func newHistoryStatusQuery(afterRevocationSequence uint64) *pb.LedgerQuery {
+	query := NewStatusQuery(afterRevocationSequence)
 	query.GetStatus().WithHistoryStart = true
-	result, err := l.ExecuteQuery(ctx, query)
-	return result.HistoryStartMs, err
+	return query
 }
 
 // probeStatus returns nil if the ledger does not answer within ProbeTimeout.
 func (l *Ledger) probeStatus(ctx context.Context, afterRevocationSequence uint64) *pb.LedgerStatus {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	result, _ := l.ExecuteQuery(ctx, NewStatusQuery(afterRevocationSequence))
+	result, _ := l.ExecuteQuery(ctx, newHistoryStatusQuery(afterRevocationSequence))
 	return result.Status
 }
 

@@ -67,7 +67,7 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		result.Status, result.Version = l.GetStatus(), uint32(l.version)
 		if kind.Status.GetWithHistoryStart() {
 			step = func(history machine.HistoryReader) error {
-				result.HistoryStartMs = history.GetHorizonMS()
+				result.Status.HistoryStartMs = history.GetHorizonMS()
 				return nil
 			}
 		}

@@ -4394,7 +4394,7 @@ type LedgerStatusQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects one page of revoked_tokens: those with a higher sequence. Without it the status has none.
 	AfterRevocationSequence *uint64 `protobuf:"varint,70,opt,name=after_revocation_sequence,json=afterRevocationSequence,proto3,oneof" json:"after_revocation_sequence,omitempty"`
-	// Asks for LedgerQueryResult.history_start_ms.
+	// Asks for LedgerStatus.history_start_ms.
 	WithHistoryStart bool `protobuf:"varint,71,opt,name=with_history_start,json=withHistoryStart,proto3" json:"with_history_start,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -5648,9 +5648,7 @@ type LedgerQueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See WriteBatchResponse.
 	ResolvedIds []string `protobuf:"bytes,530,rep,name=resolved_ids,json=resolvedIds,proto3" json:"resolved_ids,omitempty"`
-	// No event from this time on has expired. 0 if the ledger's release does not report it.
-	HistoryStartMs int64  `protobuf:"varint,531,opt,name=history_start_ms,json=historyStartMs,proto3" json:"history_start_ms,omitempty"`
-	Error          *Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Error       *Error   `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The ledger time and the cursor of the state that was read.
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -5750,13 +5748,6 @@ func (x *LedgerQueryResult) GetResolvedIds() []string {
 		return x.ResolvedIds
 	}
 	return nil
-}
-
-func (x *LedgerQueryResult) GetHistoryStartMs() int64 {
-	if x != nil {
-		return x.HistoryStartMs
-	}
-	return 0
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -6129,8 +6120,10 @@ type LedgerStatus struct {
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
 	// The first entry that follows the rules of state-machine version 8, or 0 for none.
 	FirstVersion8Cursor uint64 `protobuf:"varint,541,opt,name=first_version8_cursor,json=firstVersion8Cursor,proto3" json:"first_version8_cursor,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No event from this time on has expired. 0 if the ledger's release does not report it.
+	HistoryStartMs int64 `protobuf:"varint,531,opt,name=history_start_ms,json=historyStartMs,proto3" json:"history_start_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -6404,6 +6397,13 @@ func (x *LedgerStatus) GetDayRetentionFromMs() int64 {
 func (x *LedgerStatus) GetFirstVersion8Cursor() uint64 {
 	if x != nil {
 		return x.FirstVersion8Cursor
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetHistoryStartMs() int64 {
+	if x != nil {
+		return x.HistoryStartMs
 	}
 	return 0
 }
@@ -7281,10 +7281,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\x93\x13\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe8\x12\n" +
 	"\x11LedgerQueryResult\x12\"\n" +
-	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12)\n" +
-	"\x10history_start_ms\x18\x93\x04 \x01(\x03R\x0ehistoryStartMs\x12'\n" +
+	"\fresolved_ids\x18\x92\x04 \x03(\tR\vresolvedIds\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
@@ -7332,7 +7331,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11preview_remainder\x18\xad\x02 \x01(\v2\x1c.cervane.v1.PreviewRemainderR\x10previewRemainder\x12*\n" +
 	"\x06trades\x18\x84\x02 \x03(\v2\x11.cervane.v1.TradeR\x06trades\x12:\n" +
 	"\tliquidity\x18\x85\x02 \x01(\v2\x1b.cervane.v1.LiquidityResultR\tliquidity\x12:\n" +
-	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xb2\r\n" +
+	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\"\xdd\r\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -7369,7 +7368,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16intraday_payment_count\x18\xac\x02 \x01(\x04R\x14intradayPaymentCount\x123\n" +
 	"\x15missed_deadline_count\x18\xad\x02 \x01(\x04R\x13missedDeadlineCount\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x123\n" +
-	"\x15first_version8_cursor\x18\x9d\x04 \x01(\x04R\x13firstVersion8Cursor\x1a?\n" +
+	"\x15first_version8_cursor\x18\x9d\x04 \x01(\x04R\x13firstVersion8Cursor\x12)\n" +
+	"\x10history_start_ms\x18\x93\x04 \x01(\x03R\x0ehistoryStartMs\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +

@@ -5542,13 +5542,6 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.HistoryStartMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartMs))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0x98
-	}
 	if len(m.ResolvedIds) > 0 {
 		for iNdEx := len(m.ResolvedIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ResolvedIds[iNdEx])
@@ -6109,6 +6102,13 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.HistoryStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartMs))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DeferredObligationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredObligationCount))
@@ -9391,9 +9391,6 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HistoryStartMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartMs))
-	}
 	if m.FirstQualifiedIdCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstQualifiedIdCursor))
 	}
@@ -9517,6 +9514,9 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	}
 	if m.DeferredObligationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredObligationCount))
+	}
+	if m.HistoryStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartMs))
 	}
 	if m.FirstVersion8Cursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstVersion8Cursor))
@@ -23912,25 +23912,6 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResolvedIds = append(m.ResolvedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 531:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartMs", wireType)
-			}
-			m.HistoryStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HistoryStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstQualifiedIdCursor", wireType)
@@ -24756,6 +24737,25 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeferredObligationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartMs", wireType)
+			}
+			m.HistoryStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

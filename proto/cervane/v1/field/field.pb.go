@@ -88,7 +88,6 @@ const (
 // The fields of LedgerQueryResult.
 const (
 	LedgerQueryResultResolvedIds            = 530
-	LedgerQueryResultHistoryStartMS         = 531
 	LedgerQueryResultError                  = 1
 	LedgerQueryResultTimeMS                 = 2
 	LedgerQueryResultCursor                 = 3
