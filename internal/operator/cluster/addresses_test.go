@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestAPIAddressIsGivenToNoOtherNode(t *testing.T) {
@@ -43,10 +46,37 @@ func TestAddedGroupAvoidsSparesAndTheArchivesHost(t *testing.T) {
 		cluster.Nodes = append(cluster.Nodes, config.Node{ID: config.NodeID{Role: config.RoleLedger, Group: 3, Member: member + 1}})
 	}
 	added := cluster.Nodes[len(cluster.Nodes)-len(expected):]
-	err := placeAddedNodes(cluster, added, nil, DefaultBasePort)
+	err := placeAddedNodes(cluster, added, nil, DefaultBasePort, &machines.View{})
 	for index, node := range added {
 		if node.GetHost() != expected[index] {
 			t.Errorf("placeAddedNodes = %v: %s has host %q, expected %q", err, node.ID, node.GetHost(), expected[index])
+		}
+	}
+}
+
+func TestAddedNodeAvoidsAMachineWithAFullDisk(t *testing.T) {
+	for _, role := range []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleArchive} {
+		for _, testCase := range []struct {
+			fullHosts, requestedHosts []string
+			// expectedHost is empty for a refusal.
+			expectedHost string
+		}{
+			{nil, nil, "a"}, {[]string{"a"}, nil, "b"}, {[]string{"a", "b"}, nil, ""}, {[]string{"a"}, []string{"a"}, ""},
+		} {
+			cluster := &config.Cluster{Nodes: []config.Node{
+				{ID: config.NodeID{Role: config.RoleFinder, Member: 1}, Address: "a:1"},
+				{ID: config.NodeID{Role: config.RoleFinder, Member: 2}, Address: "b:1"},
+				{ID: config.NodeID{Role: role, Group: 1, Member: 1}},
+			}}
+			view := &machines.View{Statuses: map[string]*pb.MachineStatus{}}
+			for _, host := range testCase.fullHosts {
+				view.Statuses[host] = &pb.MachineStatus{IsDiskFull: true}
+			}
+			err := placeAddedNodes(cluster, cluster.Nodes[2:], testCase.requestedHosts, DefaultBasePort, view)
+			isRefused := err != nil && strings.Contains(err.Error(), "its disk is full")
+			if host := cluster.Nodes[2].GetHost(); host != testCase.expectedHost || isRefused != (host == "") {
+				t.Errorf("role=%s with %+v: host=%q and error=%v", role, testCase, host, err)
+			}
 		}
 	}
 }

@@ -92,6 +92,10 @@ func (a *Access) writeAddition(ctx context.Context, addition Addition, ports *su
 		return added, a.changeLocalFile(grown, func() error { return a.writeLocalAddition(added, addition.Hosts, ports) })
 	}
 	nodeCount := len(a.Config.Nodes)
+	view, err := a.machines.PollJoinedMachines(ctx)
+	if err != nil {
+		return nil, err
+	}
 	err = a.changeAdoptedState(ctx, fmt.Sprintf("added nodes with role=%s", addition.Role), func(next *machines.State) error {
 		if len(next.Cluster.Nodes) != nodeCount {
 			return errors.New("another command has added or removed nodes, and this one has changed nothing; repeat it afterwards")
@@ -102,7 +106,7 @@ func (a *Access) writeAddition(ctx context.Context, addition Addition, ports *su
 		if addition.Role.IsReplicated() {
 			next.UnstartedGroups = append(next.UnstartedGroups, added[0].ID.GetGroupName())
 		}
-		return placeAddedNodes(next.Cluster, added, addition.Hosts, next.GetNodeBasePort())
+		return placeAddedNodes(next.Cluster, added, addition.Hosts, next.GetNodeBasePort(), view)
 	})
 	return added, err
 }
@@ -164,13 +168,22 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 }
 
 // placeAddedNodes gives addresses to added, the last nodes of grown: on the requested machines, or else on the best of
-// those that are no spares.
-func placeAddedNodes(grown *config.Cluster, added []config.Node, requested []string, basePort int) error {
+// those that are no spares. It uses no machine whose disk is full in view.
+func placeAddedNodes(grown *config.Cluster, added []config.Node, requested []string, basePort int, view *machines.View) error {
 	if len(requested) == 0 {
-		return placement.PlaceNodes(grown, basePort, func(id config.NodeID, machine config.Machine) bool {
+		var diskErr error
+		err := placement.PlaceNodes(grown, basePort, func(id config.NodeID, machine config.Machine) bool {
+			if err := view.CheckDiskSpace(machine.Host); err != nil {
+				diskErr = err
+				return false
+			}
 			nodes := grown.ListNodesOn(machine.Host)
 			return slices.ContainsFunc(nodes, isNotArchive) || (len(nodes) > 0 && id.Role == config.RoleArchive)
 		})
+		if err != nil && diskErr != nil {
+			return fmt.Errorf("nothing was added: %w; free space there, or list other machines with --hosts", diskErr)
+		}
+		return err
 	}
 	if len(requested) != len(added) {
 		return fmt.Errorf("%d hosts are listed, expected %d, one for each new node", len(requested), len(added))
@@ -180,7 +193,7 @@ func placeAddedNodes(grown *config.Cluster, added []config.Node, requested []str
 		return err
 	}
 	for index, machine := range machines {
-		if err := grown.AdmitMachine(machine); err != nil {
+		if err := cmp.Or(view.CheckDiskSpace(machine.Host), grown.AdmitMachine(machine)); err != nil {
 			return err
 		}
 		if err := placement.AssignAddresses(grown, &added[index], machine.Host, basePort); err != nil {

@@ -63,6 +63,10 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 				return fmt.Errorf(`%s has just been replaced; see "cervane cluster status"`, id)
 			}
 			target, err := admitTarget(next.Cluster, id, cmp.Or(host, predecessor.GetHost()))
+			// On its own machine, a successor gets the space of its predecessor's data.
+			if err == nil && target != predecessor.GetHost() {
+				err = view.CheckDiskSpace(target)
+			}
 			if err == nil {
 				err = next.ReplaceNode(id, target)
 			}
@@ -97,6 +101,13 @@ func (a *Access) MoveNode(ctx context.Context, id config.NodeID, host string, ob
 		return errLocalCluster
 	}
 	hosts, err := a.resolveHosts([]string{host})
+	if err != nil {
+		return err
+	}
+	view, err := a.machines.PollJoinedMachines(ctx)
+	if err == nil {
+		err = view.CheckDiskSpace(hosts[0])
+	}
 	if err != nil {
 		return err
 	}

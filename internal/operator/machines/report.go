@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -11,6 +12,14 @@ import (
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// CheckDiskSpace fails if host has reported a full disk, on which a new node could not start.
+func (v *View) CheckDiskSpace(host string) error {
+	if v.Statuses[host].GetIsDiskFull() {
+		return fmt.Errorf("machine %s can take no node, because its disk is full", host)
+	}
+	return nil
+}
 
 // BuildReport describes the machines as far as view shows them.
 func (v *View) BuildReport() *pb.MachineReport {
