@@ -36,7 +36,9 @@ The first run under a cap survived the posts, and lost seven replicas to the can
 Every node now sets Go's memory limit to its size plus a quarter of what is available above its reserve, but at least a tenth above its live heap.
 
 A forward-dated debt takes 8 bytes now and 250 to 1,300 when it is due. Holding back its release would make a close's payments depend on a machine's
-memory. Each replica reports that future need instead, and the gateway sums it for each host.
+memory. Each replica reports that future need instead, and the gateway sums it for each host. The need is that of the ledger's busiest day, and it refuses only
+forward-dated debts for the busiest days of the ledgers that cause it. At first it counted every date at once and refused everything, which
+[stopped every ledger](../bugs/api/forward-dated-debts-stop-every-ledger.md). The table's row of forward-dated debts is from that version.
 
 ## Under a cap
 

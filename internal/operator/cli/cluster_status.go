@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,9 @@ type nodeRow struct {
 	LogArchive *archiveState `json:"log_archive,omitempty"`
 	// AcceptedLosses are those in the node's log.
 	AcceptedLosses []acceptedLoss `json:"accepted_losses,omitempty"`
+	// Shortages and WriteRefusals are those of pb.NodeStatus.
+	Shortages     map[string]string `json:"shortages,omitempty"`
+	WriteRefusals []string          `json:"write_refusals,omitempty"`
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -45,7 +49,8 @@ func newClusterStatusCommand() *cobra.Command {
 		Short: "Show each node's readiness, leadership and resource use",
 		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release,\n" +
 			"every group is attached to its log archive, and the ledgers' clocks are close enough for cycles.\n" +
-			"Each loss of data that an operator has accepted is listed below the table.",
+			"Below the table follow each node that is short of memory or disk space, the writes that are refused for that,\n" +
+			"and each loss of data that an operator has accepted.",
 		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)
@@ -138,6 +143,26 @@ func writeAcceptedLosses(writer io.Writer, rows []nodeRow) {
 			}
 		}
 	}
+	writeSentences(writer, lines)
+}
+
+// writeShortages lists each refusal once, although every gateway reports it.
+func writeShortages(writer io.Writer, rows []nodeRow) {
+	var lines, refusals []string
+	for _, row := range rows {
+		for _, resource := range slices.Sorted(maps.Keys(row.Shortages)) {
+			lines = append(lines, fmt.Sprintf("%s is short of %s: %s", row.Name, resource, row.Shortages[resource]))
+		}
+		refusals = append(refusals, row.WriteRefusals...)
+	}
+	slices.Sort(refusals)
+	for _, refusal := range slices.Compact(refusals) {
+		lines = append(lines, "Writes are refused: "+refusal)
+	}
+	writeSentences(writer, lines)
+}
+
+func writeSentences(writer io.Writer, lines []string) {
 	if len(lines) > 0 {
 		fmt.Fprintf(writer, "\n%s.\n", strings.Join(lines, ".\n"))
 	}
@@ -159,6 +184,8 @@ func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatu
 			ResidentBytes:  status.GetResidentBytes(),
 			Version:        status.GetVersion(),
 			LogArchive:     newArchiveState(status.GetArchive()),
+			Shortages:      status.GetShortages(),
+			WriteRefusals:  status.GetWriteRefusals(),
 		}
 		for _, loss := range status.GetAcceptedLosses() {
 			row.AcceptedLosses = append(row.AcceptedLosses, acceptedLoss{StartMS: loss.StartMs, EndMS: loss.EndMs})
@@ -191,5 +218,6 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 			row.ResidentBytes>>20, state)
 	}
 	writeSiteRows(writer, rows)
+	writeShortages(writer, rows)
 	writeAcceptedLosses(writer, rows)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 )
 
 func runClusterStatus(clusterFile string, flags ...string) (exitStatus int, output string) {
@@ -60,4 +61,27 @@ func TestStatusWaitOutlastsAMissedAnswer(t *testing.T) {
 	if pollCount < 2 {
 		t.Errorf("poll_count=%d, expected another poll after one with a missed answer", pollCount)
 	}
+}
+
+func TestStatusNamesShortNodesAndRefusedWrites(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	waitForOutput := func(expected string, isRefusalExpected bool) {
+		clustertest.WaitUntil(t, func() error {
+			_, output := runClusterStatus(started.ClusterFile)
+			if !strings.Contains(output, expected) || strings.Contains(output, "Writes are refused") != isRefusalExpected {
+				return fmt.Errorf("output=%q, expected %q and is_refusal_expected=%t", output, expected, isRefusalExpected)
+			}
+			return nil
+		})
+	}
+	for _, id := range []config.NodeID{config.BackupArchiveID, {Role: config.RoleGateway, Member: 1}} {
+		started.SetAvailableMemory(id, 100)
+		waitForOutput(fmt.Sprintf("%s is short of memory: its machine or cgroup has 100 MiB available", id), false)
+	}
+	replicaID := config.NodeID{Role: config.RoleLedger, Group: 2, Member: 1}
+	started.SetAvailableMemory(replicaID, 100)
+	waitForOutput("ledgers=[2] refuse new debts, trades and accounts, because node=ledger-2-1 is short of resource=memory", true)
+	started.SetAvailableMemory(replicaID, 7000)
+	waitForOutput("is short of memory", false)
 }

@@ -146,3 +146,32 @@ func TestClusterOutlastsFullDisks(t *testing.T) {
 	running.waitForProgress()
 	running.requireLedgersAgree(api)
 }
+
+func TestShortArchiveIsReportedAndFullMachineGetsNoNode(t *testing.T) {
+	t.Parallel()
+	if delegateToMountNamespace(t) {
+		return
+	}
+	started := clustertest.NewDeployment(t)
+	spareHost := started.GetHost("3")
+	archiveDisk, spareDisk := mountSmallDisk(t, started.GetMachinePath(started.GetHost("2"))), mountSmallDisk(t, started.GetMachinePath(spareHost))
+	overrides := []string{"finder_count=0", "ledger_count=1", "replica_count=1", "operator_posts_add_members=true"}
+	requireNoError(t, started.Start(newWaitContext(t), "1", "2", "3", overrides))
+	_, api := connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
+
+	archiveDisk.setFreeBytes(t, shortFreeBytes)
+	clustertest.WaitUntil(t, func() error {
+		if shortages := getNodeStatus(t, started.Access, config.BackupArchiveID).GetShortages(); shortages[shortage.ResourceDisk] == "" {
+			return fmt.Errorf("the archive has shortages=%v, expected one of its disk", shortages)
+		}
+		return nil
+	})
+	waitForPostResult(t, api, "accepted", "<nil>")
+
+	spareDisk.setFreeBytes(t, shortFreeBytes/10)
+	waitForMachine(t, started, "3", func(machine *pb.MachineInfo) bool { return strings.Contains(machine.Failure, "full") })
+	addition := newAddition(config.RoleLedger)
+	addition.Hosts = []string{spareHost}
+	requireErrorContaining(t, dropResult(started.AddNodes(newWaitContext(t), addition)), "its disk is full")
+	requireErrorContaining(t, started.MoveNode(newWaitContext(t), config.BackupArchiveID, spareHost, func(error) {}), "its disk is full")
+}

@@ -34,6 +34,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/trades"
 	"github.com/cervane/cervane/internal/server/gateway/writes"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/server/shortage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -68,7 +69,7 @@ type Config struct {
 	// GetDayStore is that of days.Config.
 	GetDayStore func() pb.DayStoreServiceClient
 	// GetShortageCause is that of groupclient.Config.
-	GetShortageCause func(ledger uint32) string
+	GetShortageCause func(ledger uint32) shortage.Cause
 	// ListOtherGateways is that of tokens.Config.
 	ListOtherGateways func() []pb.RevocationServiceClient
 	// FaultInjector is nil unless the cluster accepts injected faults.

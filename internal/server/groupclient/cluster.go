@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/shortage"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -25,7 +26,7 @@ type Config struct {
 	ReadLedgerCount func() int
 	GetLedgerClient func(ledger uint32) *replica.Client
 	// GetShortageCause is shortage.Watcher.GetCause, or nil.
-	GetShortageCause func(ledger uint32) string
+	GetShortageCause func(ledger uint32) shortage.Cause
 }
 
 // Cluster holds the clients of all groups.
@@ -71,10 +72,10 @@ func (c *Cluster) ListLedgers() []*Ledger {
 	return slices.Clip(c.knownLedgers)
 }
 
-// GetShortageCause says why ledger, or for 0 the member registry, may not grow, or returns "".
-func (c *Cluster) GetShortageCause(ledger uint32) string {
+// GetShortageCause says why ledger, or for 0 the member registry, may not grow, or returns the zero value.
+func (c *Cluster) GetShortageCause(ledger uint32) shortage.Cause {
 	if c.config.GetShortageCause == nil {
-		return ""
+		return shortage.Cause{}
 	}
 	return c.config.GetShortageCause(ledger)
 }

@@ -90,6 +90,10 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		IsSuspended:            e.suspension != nil,
 		Stages:                 e.listStages(),
 		FileSettings:           e.settings.listFileValues(),
+		Shortages:              e.shortages.GetReasons(),
+	}
+	if e.isStarted.Load() && e.describeRefusals != nil {
+		status.WriteRefusals = e.describeRefusals()
 	}
 	if err := e.getReadiness(); err != nil {
 		status.NotReadyReason = err.Error()

@@ -46,6 +46,7 @@ func startArchive(e *Environment) error {
 	pb.RegisterLogArchiveServiceServer(e.Server, service)
 	e.startBackup(store, service)
 	e.addStages(store.ListStages)
+	e.monitorArchiveDisk(store.GetSizeBytes)
 	e.OnShutdown(func() error {
 		service.RevokeLeases()
 		e.Server.Stop()

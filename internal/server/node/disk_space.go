@@ -64,6 +64,17 @@ func (e *Environment) monitorDisk() {
 	})
 }
 
+// monitorArchiveDisk reports a log archive's shortage of disk space. That refuses no write, and only informs the operator.
+func (e *Environment) monitorArchiveDisk(getStoredBytes func() int64) {
+	e.Go("monitor the disk", func(ctx context.Context) error {
+		for reason := ""; wait.SleepUntilMultiple(ctx, diskSampleInterval); {
+			reason = shortage.ReadDiskSpace(e.file.DataDirectory).DescribeArchiveShortage(getStoredBytes(), reason != "")
+			e.shortages.Set(shortage.ResourceDisk, reason)
+		}
+		return nil
+	})
+}
+
 // startSuspended runs in place of a role that has stopped with the write error cause. It tells operators why, and is
 // down to every other caller. It ends with errResumed once the disk has space, or after retryDelay.
 func (e *Environment) startSuspended(cause error, retryDelay time.Duration) error {

@@ -57,12 +57,13 @@ type Environment struct {
 	entryTimes entryTimes
 
 	// The role's start function sets these, before isStarted.
-	replica        *replica.Node
-	checkReadiness func() error
-	isActive       func() bool
-	getStateSize   func() shortage.StateSize
-	stageSources   []func() []stage.Load
-	isStarted      atomic.Bool
+	replica          *replica.Node
+	checkReadiness   func() error
+	isActive         func() bool
+	getStateSize     func() shortage.StateSize
+	describeRefusals func() []string
+	stageSources     []func() []stage.Load
+	isStarted        atomic.Bool
 
 	mutex         sync.Mutex
 	clients       map[config.NodeID]*replica.Client

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"os"
 	"sync"
 
@@ -18,11 +17,7 @@ func (e *Environment) serveShortages() {
 	monitor := &shortage.MemoryMonitor{
 		Reporter: e.shortages, Root: cmp.Or(e.options.SystemFiles, os.DirFS("/")), GetResidentBytes: getResidentBytes,
 	}
-	switch e.ID.Role {
-	case config.RoleGateway:
-		// Its shortage refuses nothing.
-		monitor.Reporter = shortage.NewReporter(slog.New(slog.DiscardHandler))
-	case config.RoleLedger, config.RoleFinder:
+	if e.ID.Role == config.RoleLedger || e.ID.Role == config.RoleFinder {
 		monitor.GetStateSize = func() shortage.StateSize {
 			if !e.isStarted.Load() {
 				return shortage.StateSize{}
@@ -40,12 +35,13 @@ func (e *Environment) serveShortages() {
 }
 
 // watchShortages returns shortage.Watcher.GetCause of a running watcher.
-func (e *Environment) watchShortages() (getCause func(ledger uint32) string) {
+func (e *Environment) watchShortages() (getCause func(ledger uint32) shortage.Cause) {
 	getClient := func(id config.NodeID) pb.ShortageServiceClient {
 		return pb.NewShortageServiceClient(e.network.GetConnection(id))
 	}
 	watcher := shortage.NewWatcher(e.network.GetCluster, getClient, e.Logger, e.Metrics)
 	e.Go("watch for shortages", watcher.WatchNodes)
+	e.describeRefusals = watcher.DescribeRefusals
 	return watcher.GetCause
 }
 

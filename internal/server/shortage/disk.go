@@ -14,6 +14,8 @@ const (
 	diskReserveDivisor                       = 8
 	// Before a snapshot frees space, the log grows by twice the state's size, and the new state is written beside the old.
 	stateReserveFactor = 3
+	// A log archive's reserve grows by 1/archiveReserveDivisor of its size, for its next snapshots and the log until then.
+	archiveReserveDivisor = 3
 	// obsoleteDataRetention is the time that an operator has to examine a quarantined or retired directory.
 	obsoleteDataRetention = 24 * time.Hour
 )
@@ -35,7 +37,16 @@ func (s DiskSpace) IsFull() bool { return s.SizeBytes > 0 && s.FreeBytes < fullD
 
 // DescribeShortage returns the reason for Reporter.Set of a replica whose snapshot has stateBytes.
 func (s DiskSpace) DescribeShortage(stateBytes int64, wasShort bool) string {
-	requiredBytes := min(max(s.SizeBytes/diskReserveDivisor, minDiskReserveBytes), maxDiskReserveBytes) + stateReserveFactor*stateBytes
+	return s.describeMissingReserve(stateReserveFactor*stateBytes, wasShort)
+}
+
+// DescribeArchiveShortage is DescribeShortage for a log archive that holds storedBytes.
+func (s DiskSpace) DescribeArchiveShortage(storedBytes int64, wasShort bool) string {
+	return s.describeMissingReserve(storedBytes/archiveReserveDivisor, wasShort)
+}
+
+func (s DiskSpace) describeMissingReserve(growthBytes int64, wasShort bool) string {
+	requiredBytes := min(max(s.SizeBytes/diskReserveDivisor, minDiskReserveBytes), maxDiskReserveBytes) + growthBytes
 	if wasShort {
 		requiredBytes += requiredBytes / hysteresisDivisor
 	}

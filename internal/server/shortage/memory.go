@@ -37,7 +37,7 @@ const (
 type StateSize struct {
 	// RecordCount counts the obligations and accounts in memory. Their tables never shrink, and reuse their free slots.
 	RecordCount int64
-	// DeferredCount obligations on disk enter the memory when they are due, and then take DeferredBytes in a replica.
+	// DeferredCount obligations on disk enter the memory on one day, and then take DeferredBytes in a replica.
 	DeferredCount, DeferredBytes int64
 }
 

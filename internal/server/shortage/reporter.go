@@ -27,8 +27,8 @@ type Reporter struct {
 	pb.UnimplementedShortageServiceServer
 	logger *slog.Logger
 
-	mutex     sync.Mutex
-	resources map[string]bool
+	mutex            sync.Mutex
+	reasonByResource map[string]string
 	// report is never modified. changed is closed when it is replaced.
 	report  *pb.ShortageReport
 	changed chan struct{}
@@ -36,22 +36,31 @@ type Reporter struct {
 
 // NewReporter returns the reporter of a node that is short of nothing.
 func NewReporter(logger *slog.Logger) *Reporter {
-	return &Reporter{logger: logger, resources: map[string]bool{}, report: &pb.ShortageReport{}, changed: make(chan struct{})}
+	return &Reporter{logger: logger, reasonByResource: map[string]string{}, report: &pb.ShortageReport{}, changed: make(chan struct{})}
 }
 
 // Set begins or continues a shortage of resource, and logs reason at its beginning. An empty reason ends it.
 func (r *Reporter) Set(resource, reason string) {
 	r.updateReport(func(report *pb.ShortageReport) {
-		switch wasShort := r.resources[resource]; {
-		case reason != "" && !wasShort:
-			r.logger.Warn("the node is short of a resource, so new debts, trades and accounts may be refused", "resource", resource, "reason", reason)
-			r.resources[resource] = true
-		case reason == "" && wasShort:
+		switch wasShort := r.reasonByResource[resource] != ""; {
+		case reason != "":
+			if !wasShort {
+				r.logger.Warn("the node is short of a resource", "resource", resource, "reason", reason)
+			}
+			r.reasonByResource[resource] = reason
+		case wasShort:
 			r.logger.Info("the shortage has ended", "resource", resource)
-			delete(r.resources, resource)
+			delete(r.reasonByResource, resource)
 		}
-		report.Resources = slices.Sorted(maps.Keys(r.resources))
+		report.Resources = slices.Sorted(maps.Keys(r.reasonByResource))
 	})
+}
+
+// GetReasons returns pb.NodeStatus.shortages.
+func (r *Reporter) GetReasons() map[string]string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.reasonByResource)
 }
 
 // updateReport passes a copy of the report to change, under r.mutex.

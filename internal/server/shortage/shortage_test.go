@@ -78,7 +78,7 @@ func newTestWatcher(getClient func(config.NodeID) pb.ShortageServiceClient, node
 func TestDeferredDebtsCountAgainstTheMemoryOfEachHost(t *testing.T) {
 	t.Parallel()
 	// Each replica needs 40 bytes, and the finder 30 for each ledger.
-	for hosts, expected := range map[string][3]bool{"abc": {}, "aac": {false, true, true}, "abb": {true, true, true}} {
+	for hosts, expected := range map[string][3]bool{"abc": {}, "aac": {false, true, true}, "abb": {false, false, true}, "aaa": {false, true, true}} {
 		var nodes []config.Node
 		for index, id := range []config.NodeID{firstReplica, secondReplica, finder} {
 			nodes = append(nodes, config.Node{ID: id, Address: hosts[index:][:1] + ":1"})
@@ -89,10 +89,24 @@ func TestDeferredDebtsCountAgainstTheMemoryOfEachHost(t *testing.T) {
 			watcher.storeReport(id, &pb.ShortageReport{SpareMemoryBytes: new(int64(70)), DeferredMemoryBytes: 40, DeferredFinderBytes: 30})
 		}
 		for ledger, isRefused := range expected {
-			if cause := watcher.GetCause(uint32(ledger)); strings.Contains(cause, "forward-dated") != isRefused {
-				t.Errorf("hosts=%s: ledger=%d has cause=%q, expected is_refused=%t", hosts, ledger, cause, isRefused)
+			if cause := watcher.GetCause(uint32(ledger)); strings.Contains(cause.Description, "forward-dated") != isRefused || cause.IsFuture != isRefused {
+				t.Errorf("hosts=%s: ledger=%d has cause=%+v, expected is_refused=%t", hosts, ledger, cause, isRefused)
 			}
 		}
+	}
+}
+
+func TestFutureShortageSparesOtherLedgersAndYieldsToAPresentOne(t *testing.T) {
+	t.Parallel()
+	watcher := newTestWatcher(nil, config.Node{ID: firstReplica, Address: "a:1"}, config.Node{ID: secondReplica, Address: "a:2"})
+	watcher.storeReport(firstReplica, &pb.ShortageReport{SpareMemoryBytes: new(int64(70)), DeferredMemoryBytes: 100})
+	watcher.storeReport(secondReplica, &pb.ShortageReport{SpareMemoryBytes: new(int64(70)), DeferredMemoryBytes: 30})
+	if own, other := watcher.GetCause(1), watcher.GetCause(2); !own.IsFuture || other != (Cause{}) {
+		t.Errorf("the ledgers have the causes %+v and %+v, expected a future shortage for the first alone", own, other)
+	}
+	watcher.storeReport(firstReplica, &pb.ShortageReport{SpareMemoryBytes: new(int64(70)), DeferredMemoryBytes: 100, Resources: []string{ResourceDisk}})
+	if cause := watcher.GetCause(1); cause.IsFuture || !strings.Contains(cause.Description, ResourceDisk) {
+		t.Errorf("cause=%+v, expected a present shortage of disk space", cause)
 	}
 }
 
@@ -119,11 +133,11 @@ func TestReportOfASilentNodeExpires(t *testing.T) {
 		watcher := newTestWatcher(func(config.NodeID) pb.ShortageServiceClient { return node }, config.Node{ID: firstReplica})
 		go func() { _ = watcher.WatchNodes(t.Context()) }()
 		time.Sleep(reportLifetime - retryInterval)
-		if own, other := watcher.GetCause(1), watcher.GetCause(2); !strings.Contains(own, ResourceDisk) || other != "" {
+		if own, other := watcher.GetCause(1).Description, watcher.GetCause(2).Description; !strings.Contains(own, ResourceDisk) || other != "" {
 			t.Errorf("the ledgers have the causes %q and %q, expected a disk for the first alone", own, other)
 		}
 		time.Sleep(3 * retryInterval)
-		if cause := watcher.GetCause(1); cause != "" {
+		if cause := watcher.GetCause(1).Description; cause != "" {
 			t.Errorf("cause=%q, expected none", cause)
 		}
 	})
@@ -149,7 +163,7 @@ func TestShortageStopsWritesOnlyIfItsGroupCouldNotServeWithoutTheShortNodes(t *t
 			for index, letter := range letters {
 				watcher.storeReport(nodes[index].ID, reports[letter])
 			}
-			if cause := watcher.GetCause(1); (cause != "") != isRefused {
+			if cause := watcher.GetCause(1).Description; (cause != "") != isRefused {
 				t.Errorf("role=%s with nodes=%s has cause=%q, expected is_refused=%t", role, letters, cause, isRefused)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +24,23 @@ const (
 	reportLifetime = 30 * time.Second
 )
 
+// Cause says why a ledger may not grow. Its zero value refuses nothing.
+type Cause struct {
+	// Description names a node and a resource.
+	Description string
+	// IsFuture limits the refusal to forward-dated debts; see wire.BatchHeader.HasFutureShortage.
+	IsFuture bool
+}
+
+func (c Cause) describeWrites() string {
+	if c.IsFuture {
+		return "further forward-dated debts for the value dates with the most debts"
+	}
+	return "new debts, trades and accounts"
+}
+
 // causeTable has the result of Watcher.GetCause by ledger.
-type causeTable [config.MaxLedgerCount + 1]string
+type causeTable [config.MaxLedgerCount + 1]Cause
 
 // Watcher follows the reports of a cluster's nodes for a gateway. It is safe for concurrent use.
 type Watcher struct {
@@ -55,8 +69,23 @@ func NewWatcher(
 	return w
 }
 
-// GetCause says which node's shortage keeps ledger from growing, or returns "". Ledger 0 stands for the member registry.
-func (w *Watcher) GetCause(ledger uint32) string { return w.causes.Load()[ledger] }
+// GetCause says which node's shortage keeps ledger from growing. Ledger 0 stands for the member registry.
+func (w *Watcher) GetCause(ledger uint32) Cause { return w.causes.Load()[ledger] }
+
+// DescribeRefusals returns pb.NodeStatus.write_refusals.
+func (w *Watcher) DescribeRefusals() (refusals []string) {
+	ledgersByCause := map[Cause][]int{}
+	for ledger, cause := range w.causes.Load()[:w.getCluster().Settings.LedgerCount+1] {
+		if ledger > 0 && cause.Description != "" {
+			ledgersByCause[cause] = append(ledgersByCause[cause], ledger)
+		}
+	}
+	for cause, ledgers := range ledgersByCause {
+		refusals = append(refusals, fmt.Sprintf("ledgers=%v refuse %s, because %s", ledgers, cause.describeWrites(), cause.Description))
+	}
+	slices.Sort(refusals)
+	return refusals
+}
 
 // WatchNodes follows every node of the latest cluster file but the gateways, until ctx ends.
 func (w *Watcher) WatchNodes(ctx context.Context) error {
@@ -113,14 +142,14 @@ func (w *Watcher) storeReport(id config.NodeID, report *pb.ShortageReport) {
 // publishCauses needs w.mutex.
 func (w *Watcher) publishCauses() {
 	nodes := w.getCluster().Nodes
-	shortages := w.describeShortages(nodes)
 	causes, counts := &causeTable{}, map[string]int{ResourceMemory: 0, ResourceDisk: 0, ResourceCPU: 0}
+	isShort := func(node config.Node) bool { return len(w.reports[node.ID].GetResources()) > 0 }
 	for _, node := range nodes {
-		cause := ""
-		for _, resource := range slices.Sorted(maps.Keys(shortages[node.ID])) {
+		var cause Cause
+		for _, resource := range w.reports[node.ID].GetResources() {
 			// Only fewer writes bound the backlog of a slow replica.
-			if resource == ResourceCPU || !w.canLoseShortNodes(nodes, shortages, node.ID) {
-				cause = shortages[node.ID][resource]
+			if resource == ResourceCPU || !w.canLoseShortNodes(nodes, isShort, node.ID) {
+				cause.Description = fmt.Sprintf("node=%s is short of resource=%s", node.ID, resource)
 				counts[resource]++
 			}
 		}
@@ -132,42 +161,58 @@ func (w *Watcher) publishCauses() {
 			affected[index] = cmp.Or(affected[index], cause)
 		}
 	}
+	counts[ResourceMemory] += w.addFutureCauses(nodes, causes)
 	for resource, count := range counts {
 		w.gauge.WithLabelValues(resource).Set(float64(count))
 	}
 	for ledger, earlier := range w.causes.Swap(causes) {
-		if earlier == "" && causes[ledger] != "" {
-			w.logger.Warn("the gateway refuses new debts, trades and accounts", "cause", causes[ledger])
+		if cause := causes[ledger]; cause.Description != "" && (earlier.Description == "" || earlier.IsFuture != cause.IsFuture) {
+			w.logger.Warn("the gateway refuses "+cause.describeWrites(), "cause", cause.Description)
 			break
 		}
 	}
 }
 
-// describeShortages returns the causes of each node by resource.
-func (w *Watcher) describeShortages(nodes []config.Node) map[config.NodeID]map[string]string {
-	shortages, deferredBytes := map[config.NodeID]map[string]string{}, w.sumDeferredBytes(nodes)
-	for _, node := range nodes {
-		report, causes := w.reports[node.ID], map[string]string{}
-		if report != nil && report.SpareMemoryBytes != nil && deferredBytes[node.GetHost()] > *report.SpareMemoryBytes {
-			causes[ResourceMemory] = fmt.Sprintf("node=%s would be short of resource=%s once the forward-dated debts are due", node.ID, ResourceMemory)
+// addFutureCauses sets the cause of each ledger that has none, and whose deferred obligations need more than an equal share
+// of a host's spare memory, if all of them together need more than there is. It returns the number of nodes that it names.
+func (w *Watcher) addFutureCauses(nodes []config.Node, causes *causeTable) (nodeCount int) {
+	bytesByHost := w.sumDeferredBytes(nodes)
+	willBeShort := func(node config.Node) bool {
+		report := w.reports[node.ID]
+		if report == nil || report.SpareMemoryBytes == nil {
+			return false
 		}
-		for _, resource := range report.GetResources() {
-			causes[resource] = fmt.Sprintf("node=%s is short of resource=%s", node.ID, resource)
+		var totalBytes int64
+		for _, ledgerBytes := range bytesByHost[node.GetHost()] {
+			totalBytes += ledgerBytes
 		}
-		shortages[node.ID] = causes
+		return totalBytes > report.GetSpareMemoryBytes()
 	}
-	return shortages
+	for _, node := range nodes {
+		if !willBeShort(node) || w.canLoseShortNodes(nodes, willBeShort, node.ID) {
+			continue
+		}
+		nodeCount++
+		description := fmt.Sprintf("node=%s would be short of resource=%s once the forward-dated debts of one day are due", node.ID, ResourceMemory)
+		bytesByLedger := bytesByHost[node.GetHost()]
+		for ledger, ledgerBytes := range bytesByLedger {
+			if ledgerBytes*int64(len(bytesByLedger)) > w.reports[node.ID].GetSpareMemoryBytes() {
+				causes[ledger] = cmp.Or(causes[ledger], Cause{Description: description, IsFuture: true})
+			}
+		}
+	}
+	return nodeCount
 }
 
 // canLoseShortNodes reports whether the peers of id that answer and have no shortage can serve alone. One short machine
 // is then a fault like any other, which stops no writes.
-func (w *Watcher) canLoseShortNodes(nodes []config.Node, shortages map[config.NodeID]map[string]string, id config.NodeID) bool {
+func (w *Watcher) canLoseShortNodes(nodes []config.Node, isShort func(config.Node) bool, id config.NodeID) bool {
 	peerCount, healthyCount := 0, 0
 	for _, node := range nodes {
 		if node.ID.Role != id.Role || node.ID.Group != id.Group {
 			continue
 		}
-		if peerCount++; w.reports[node.ID] != nil && len(shortages[node.ID]) == 0 {
+		if peerCount++; w.reports[node.ID] != nil && !isShort(node) {
 			healthyCount++
 		}
 	}
@@ -175,22 +220,30 @@ func (w *Watcher) canLoseShortNodes(nodes []config.Node, shortages map[config.No
 	return id.Role == config.RoleArchive || id.Role == config.RoleFinder && healthyCount > 0 || 2*healthyCount > peerCount
 }
 
-// sumDeferredBytes returns, by host, the memory that its nodes will need for the deferred obligations of all ledgers.
-func (w *Watcher) sumDeferredBytes(nodes []config.Node) map[string]int64 {
-	hostBytes := map[string]int64{}
-	var ledgerBytes [config.MaxLedgerCount + 1]int64
+// sumDeferredBytes returns, by host and ledger, the memory that the host's nodes will need for deferred obligations. It
+// omits each need of 0.
+func (w *Watcher) sumDeferredBytes(nodes []config.Node) map[string]map[uint32]int64 {
+	bytesByHost, finderBytesByLedger := map[string]map[uint32]int64{}, map[uint32]int64{}
+	addBytes := func(node config.Node, ledger uint32, byteCount int64) {
+		if host := node.GetHost(); byteCount > 0 {
+			if bytesByHost[host] == nil {
+				bytesByHost[host] = map[uint32]int64{}
+			}
+			bytesByHost[host][ledger] += byteCount
+		}
+	}
 	for _, node := range nodes {
-		if node.ID.Role == config.RoleLedger {
-			hostBytes[node.GetHost()] += w.reports[node.ID].GetDeferredMemoryBytes()
-			ledgerBytes[node.ID.Group] = max(ledgerBytes[node.ID.Group], w.reports[node.ID].GetDeferredFinderBytes())
+		if ledger := node.ID.Group; node.ID.Role == config.RoleLedger {
+			addBytes(node, ledger, w.reports[node.ID].GetDeferredMemoryBytes())
+			finderBytesByLedger[ledger] = max(finderBytesByLedger[ledger], w.reports[node.ID].GetDeferredFinderBytes())
 		}
 	}
 	for _, node := range nodes {
 		if node.ID.Role == config.RoleFinder {
-			for _, finderBytes := range ledgerBytes {
-				hostBytes[node.GetHost()] += finderBytes
+			for ledger, finderBytes := range finderBytesByLedger {
+				addBytes(node, ledger, finderBytes)
 			}
 		}
 	}
-	return hostBytes
+	return bytesByHost
 }

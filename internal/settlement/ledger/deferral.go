@@ -104,7 +104,7 @@ func (l *Ledger) deferObligations(maxCount int) {
 			l.debts.EvictNotDue(maxCount, func(partition int, source debts.Ref) {
 				l.deferred.AddObligation(partition, source, l.version >= machine.VersionUrgentFirst && source.GetRecord().IsUrgent())
 			})
-			l.deferred.FinishAdding()
+			l.deferred.FinishAdding(l.version >= machine.VersionShortages)
 			return
 		}
 		l.markObligationDue(due)

@@ -104,9 +104,9 @@ type Ledger struct {
 	actor wire.Actor
 	// isActorDelegated is its wire.BatchHeader.IsDelegated.
 	isActorDelegated bool
-	// hasShortage is its wire.BatchHeader.HasShortage.
-	hasShortage bool
-	round       roundRequest
+	// hasShortage and hasFutureShortage are those of its wire.BatchHeader.
+	hasShortage, hasFutureShortage bool
+	round                          roundRequest
 	// readAheadDebts is nil outside a chunk of writes; see readDeferredAhead.
 	readAheadDebts map[machine.IDKey]*deferred.Obligation
 	// requestedReleaseCount is the result of requestRelease.

@@ -50,6 +50,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.deferred.AttachRows(target.deferred.GetRows())
 	l.deferred.LoadRanking(header.FirstUnranked)
+	if err := l.deferred.LoadDayCounts(header.DeferredDayCounts); err != nil {
+		return nil, err
+	}
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs

@@ -115,7 +115,7 @@ func (l *Ledger) checkNewPost(post *wire.Post) *pb.LedgerResult {
 	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
 		return rejection
 	}
-	return cmp.Or(l.applyGuarantee(post.Debtor, l.checkLedgerCapacity(post)), l.checkShortage())
+	return cmp.Or(l.applyGuarantee(post.Debtor, l.checkLedgerCapacity(post)), l.checkPostShortage(post))
 }
 
 // addObligation opens the obligation of a valid post with a new ID, or returns a rejection.

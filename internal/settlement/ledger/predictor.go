@@ -174,7 +174,8 @@ func (p *Predictor) addObligationChange(debtor, id string, cursor uint64) {
 func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (data []byte, err error) {
 	reader := wire.NewWriteReader(batch)
 	header := reader.Header
-	if header != nil && (header.IsOverQuota || header.HasShortage || p.ledger.revocations.HasRemovalAfter(header.RevocationSequence)) {
+	if header != nil && (header.IsOverQuota || header.HasShortage || header.HasFutureShortage ||
+		p.ledger.revocations.HasRemovalAfter(header.RevocationSequence)) {
 		return nil, nil
 	}
 	for write := new(wire.Write); reader.ReadWrite(write); {

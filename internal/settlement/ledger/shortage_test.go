@@ -112,3 +112,50 @@ func TestEstimateOfAReleaseCoversItsMemory(t *testing.T) {
 		}
 	}
 }
+
+func (f *fixture) postForDate(valueDate uint32, postCount int) {
+	for number := range postCount {
+		f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(valueDate, "-", number), Creditor: "bob", Amount: 1, ValueDate: valueDate})
+	}
+}
+
+func TestEstimateOfAReleaseFollowsTheDayWithTheMostDebts(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	expectEstimate := func(step string, expectedCount int64) {
+		t.Helper()
+		if count, _ := f.ledger.EstimateRelease(); count != expectedCount {
+			t.Errorf("after %s: obligation_count=%d, expected %d", step, count, expectedCount)
+		}
+	}
+	f.postForDate(10, 5)
+	f.postForDate(11, 3)
+	f.postForDate(12, 2)
+	expectEstimate("the posts", 5)
+	f.restartLedger()
+	expectEstimate("a restart", 5)
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "10-0"})
+	expectEstimate("a cancellation", 4)
+	f.advanceTo(10 * swap.DayMS)
+	expectEstimate("the first release", 3)
+	f.advanceTo(12 * swap.DayMS)
+	expectEstimate("the last release", 0)
+}
+
+func TestFutureShortageRefusesOnlyDebtsForTheDaysWithTheMostDebts(t *testing.T) {
+	t.Parallel()
+	for version, refusal := range map[uint8]pb.ErrorCode{
+		machine.VersionShortages - 1: codeSuccess, machine.VersionShortages: pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	} {
+		f := newFundedFixtureInVersion(t, version)
+		f.postForDate(10, 6)
+		f.postForDate(11, 3)
+		f.postForDate(12, 2)
+		short := f.asOperator("olga")
+		short.header.HasFutureShortage = true
+		for valueDate, expected := range map[uint32]pb.ErrorCode{0: codeSuccess, 10: refusal, 11: refusal, 12: codeSuccess, 13: codeSuccess} {
+			short.expectWrite(&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint("new-", valueDate), Creditor: "bob", Amount: 1, ValueDate: valueDate}, expected)
+		}
+		short.expectWrite(&pb.TransferCommand{RequestId: "open", Payer: swap.Issuer, Payee: "carol", Amount: 1}, codeSuccess)
+	}
+}

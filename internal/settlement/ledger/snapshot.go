@@ -99,6 +99,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		CompletionEndedAtMs:     l.completionEndedAtMS,
 		FirstQualifiedIdCursor:  l.firstQualifiedIDCursor,
 		FirstUnranked:           l.deferred.EncodeRanking(),
+		DeferredDayCounts:       l.deferred.EncodeDayCounts(),
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

@@ -18,7 +18,7 @@ var unstoredFields = []string{
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
 	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.isActorDelegated", "Ledger.round",
 	"Ledger.requestedReleaseCount", "Ledger.hasDeadlineBacklog", "Table.entryReloadCount", "Table.buffers",
-	"Ledger.readAheadDebts", "Ledger.hasShortage",
+	"Ledger.readAheadDebts", "Ledger.hasShortage", "Ledger.hasFutureShortage",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "Submission.IsChanged", "Submission.IsTouched",
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
@@ -49,7 +49,7 @@ var unstoredFields = []string{
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
 	"obligationTable.reloadedOrder", "obligationTable.reloadedCount", "obligationTable.compactedSequence",
-	"Table.count", "Table.maxDebtCount",
+	"Table.count", "Table.maxDebtCount", "dayCounts.peakDayCount",
 	"Table.totals", "totals.overdueLegCount",
 	"cashLegState.automaticCount", "cashLegState.alwaysCount",
 	// cash_leg_test.go restarts a ledger that has trades.

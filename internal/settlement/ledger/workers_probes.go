@@ -101,7 +101,7 @@ func (l *Ledger) findProbedPair() int32 {
 // changed nothing.
 func (l *Ledger) acceptProbedPost(write *preparedWrite, probe *debts.Probe) bool {
 	postCount := l.debts.GetEntryPostCount()
-	if probe == nil || !probe.IsPassed || l.isRetired() || l.hasShortage ||
+	if probe == nil || !probe.IsPassed || l.isRetired() || l.checkPostShortage(&write.Post) != nil ||
 		l.accounts.GetAccount(probe.Parties[debts.SideDebtor]).IsSuspended() ||
 		!l.hasAmpleCapacity(probe.Parties[debts.SideDebtor], int(probe.Answer)+postCount, 0) ||
 		l.invalidatedHashes.MayContain(probe.Hash) || l.findDeferredPost(write, probe.Parties[debts.SideDebtor]) != nil {

@@ -35,6 +35,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	header := reader.writes.Header
 	l.isActorDelegated = header != nil && header.IsDelegated
 	l.hasShortage = header != nil && header.HasShortage && l.version >= machine.VersionShortages
+	l.hasFutureShortage = header != nil && header.HasFutureShortage && l.version >= machine.VersionShortages
 	// refusal is the result of every further write, or nil.
 	var refusal *pb.LedgerResult
 	var undecided undecidedWrites
@@ -60,7 +61,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 		l.readAheadDebts = nil
 	}
 	l.setActor(wire.Actor{})
-	l.isActorDelegated, l.hasShortage = false, false
+	l.isActorDelegated, l.hasShortage, l.hasFutureShortage = false, false, false
 	return response
 }
 

@@ -13,10 +13,11 @@ const (
 	// batchHeaderBytes covers the format, the flags and the sequence.
 	batchHeaderBytes = 1 + 1 + 8
 
-	flagOrdered   = 1
-	flagOverQuota = 2
-	flagDelegated = 4
-	flagShortage  = 8
+	flagOrdered        = 1
+	flagOverQuota      = 2
+	flagDelegated      = 4
+	flagShortage       = 8
+	flagFutureShortage = 16
 )
 
 // BatchHeader precedes a batch of clients' writes.
@@ -30,6 +31,9 @@ type BatchHeader struct {
 	// HasShortage is true if a node is short of a resource, so the batch may not grow the state. MarkShortage sets it. An
 	// earlier version ignores it.
 	HasShortage bool
+	// HasFutureShortage is true if a node would be short of memory once the ledger's deferred obligations of one day are
+	// due. MarkShortage sets it. An earlier version ignores it.
+	HasFutureShortage bool
 	// RevocationSequence is that of the ledger's last revocation that the gateway had read when it checked the names.
 	RevocationSequence uint64
 }
@@ -37,7 +41,7 @@ type BatchHeader struct {
 // StartClientWrites is StartWrites for a batch with header.
 func StartClientWrites(buffer []byte, header BatchHeader, actor Actor) []byte {
 	flags := flat.SelectFlag(header.IsOrdered, flagOrdered) | flat.SelectFlag(header.IsDelegated, flagDelegated) |
-		flat.SelectFlag(header.HasShortage, flagShortage)
+		flat.SelectFlag(header.HasShortage, flagShortage) | flat.SelectFlag(header.HasFutureShortage, flagFutureShortage)
 	batch := binary.LittleEndian.AppendUint64(append(buffer[:0], formatClientWrites, flags), header.RevocationSequence)
 	return append(batch, StartWrites(nil, actor)...)
 }
@@ -45,8 +49,10 @@ func StartClientWrites(buffer []byte, header BatchHeader, actor Actor) []byte {
 // MarkOverQuota sets IsOverQuota in a batch from StartClientWrites.
 func MarkOverQuota(batch []byte) { batch[1] |= flagOverQuota }
 
-// MarkShortage sets HasShortage in a batch from StartClientWrites.
-func MarkShortage(batch []byte) { batch[1] |= flagShortage }
+// MarkShortage sets HasFutureShortage if isFuture, or else HasShortage, in a batch from StartClientWrites.
+func MarkShortage(batch []byte, isFuture bool) {
+	batch[1] |= flat.SelectFlag(!isFuture, flagShortage) | flat.SelectFlag(isFuture, flagFutureShortage)
+}
 
 // NewLaterWriteError returns the error of an ordered batch's writes that follow one with the retryable error cause.
 func NewLaterWriteError(cause *pb.Error) *pb.Error {
@@ -61,7 +67,7 @@ func splitBatchHeader(batch []byte) (header *BatchHeader, writes []byte) {
 	header = &BatchHeader{
 		IsOrdered: batch[1]&flagOrdered != 0, IsOverQuota: batch[1]&flagOverQuota != 0,
 		IsDelegated: batch[1]&flagDelegated != 0, HasShortage: batch[1]&flagShortage != 0,
-		RevocationSequence: binary.LittleEndian.Uint64(batch[2:]),
+		HasFutureShortage: batch[1]&flagFutureShortage != 0, RevocationSequence: binary.LittleEndian.Uint64(batch[2:]),
 	}
 	return header, batch[batchHeaderBytes:]
 }

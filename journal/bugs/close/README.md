@@ -50,5 +50,5 @@
 - [A statement at the horizon had entries without their reference](statement-missing-reference.md)
 - [A confirmed change of the time zone missed ledgers](time-zone-misses-ledgers.md)
 - [A final statement showed a held debt as not held](unpaid-hold-lost.md)
-- [A routine debt took an urgent debt's funds](urgent-debt-order.md)
+- [A routine debt took an urgent debt's funds](urgent-debt-order.md) (known issue)
 - [A leg that waited on one ledger stopped every ledger's close](waiting-leg-stops-closes.md)

@@ -338,7 +338,7 @@ func (d *Directory) matchPage(
 
 // checkShortage refuses names during a shortage, unless the registry matches each with a member, and so would add none.
 func (d *Directory) checkShortage(ctx context.Context, names []*pb.MemberName) *pb.Error {
-	cause := d.groups.GetShortageCause(0)
+	cause := d.groups.GetShortageCause(0).Description
 	if cause == "" {
 		return nil
 	}

@@ -331,13 +331,13 @@ func (p *writePlan) submitPart(ledger *groupclient.Ledger, part writePart, handl
 	}
 	settle := p.service.quotas.ChargeBatch(p.usage, part.batch, part.idClasses)
 	shortageCause := p.service.groups.GetShortageCause(ledger.Number)
-	if shortageCause != "" {
-		wire.MarkShortage(part.batch)
+	if shortageCause.Description != "" {
+		wire.MarkShortage(part.batch, shortageCause.IsFuture)
 	}
 	ledger.SubmitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
 		settle(response.Results)
-		if shortageCause != "" {
-			explainShortage(response.Results, shortageCause)
+		if shortageCause.Description != "" {
+			explainShortage(response.Results, shortageCause.Description)
 		}
 		if part.postCount > 0 && response.Results[0] == groupclient.EmptyResult {
 			limiter.ObserveConfirmation(ledger.Number, response.Cursor, admittedAt)

@@ -53,6 +53,7 @@ type Table struct {
 	// totals is indexed by account number, up to the last account that has had a deferred obligation.
 	totals compact.SharedArray[Totals]
 	count  int
+	days   dayCounts
 	// maxDebtCount is at least the count of any debtor. It differs between replicas.
 	maxDebtCount int
 	buffers
@@ -123,7 +124,7 @@ func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 		t.additions[partition] = additionPool.Get().(*addition)
 	}
 	target, record, attributes := t.additions[partition], source.GetRecord(), source.GetAttributes()
-	target.shares = append(target.shares, describeShare(record))
+	target.shares = append(target.shares, describeShare(record, attributes.DueAtMS))
 	stored := buildPosition(attributes.DueAtMS, record.GetSequence(), isUrgent)
 	keys := listRowKeys(source.GetKey(), record, stored)
 	addRow := func(key machine.RowKey, values []byte) {
@@ -146,7 +147,8 @@ func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 }
 
 // FinishAdding completes the earlier calls of AddObligation. The result does not depend on their order.
-func (t *Table) FinishAdding() {
+// With countsDays, the obligations enter GetDayCount.
+func (t *Table) FinishAdding(countsDays bool) {
 	for partition, source := range t.additions {
 		if source == nil {
 			continue
@@ -156,6 +158,9 @@ func (t *Table) FinishAdding() {
 			t.next = position{dueAtMS: earliestMS}
 		}
 		t.changeTotals(source.shares, 1)
+		if countsDays {
+			t.days.addShares(source.shares)
+		}
 		t.rows.PutRows(source.rows)
 		t.addedCount, t.addedBytes, source.recordBytes = t.addedCount+int64(len(source.shares)), t.addedBytes+int64(source.recordBytes), 0
 		source.rows, source.values, source.shares = source.rows[:0], source.values[:0], source.shares[:0]
@@ -166,7 +171,7 @@ func (t *Table) FinishAdding() {
 
 // RemoveObligation deletes a result of Reader.FindObligation with key.
 func (t *Table) RemoveObligation(key machine.IDKey, found *Obligation) {
-	t.changeTotals([]share{describeShare(&found.Obligation)}, -1)
+	t.removeShares([]share{describeShare(&found.Obligation, found.DueAtMS)})
 	keys := listRowKeys(key, &found.Obligation, buildPosition(found.DueAtMS, found.GetSequence(), found.isUrgent))
 	var deletions []machine.Row
 	for _, deleted := range [...]machine.RowKey{keys.record, keys.id, keys.ledgerList, keys.partyLists[0], keys.partyLists[1]} {
@@ -191,7 +196,7 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 		taken.values = append(taken.values, row.Value...)
 		added := compact.ExtendList(&taken.obligations)
 		*added, err = debts.DecodeStored(taken.values[len(taken.values)-len(row.Value):], row.Key.Low&^urgentBit)
-		taken.shares = append(taken.shares, describeShare(&added.Obligation))
+		taken.shares = append(taken.shares, describeShare(&added.Obligation, row.ExpiryMS))
 		return err == nil
 	})
 	if err != nil {
@@ -204,7 +209,7 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 			return false
 		})
 	}
-	t.changeTotals(taken.shares, -1)
+	t.removeShares(taken.shares)
 	release(taken.obligations)
 	return nil
 }

@@ -69,14 +69,20 @@ type share struct {
 	// parties is indexed by side.
 	parties   [debts.SideCount]int32
 	unsettled int64
+	dueAtMS   int64
 	isHeld    bool
 }
 
-func describeShare(source *debts.Obligation) share {
+func describeShare(source *debts.Obligation, dueAtMS int64) share {
 	return share{
 		parties: [...]int32{source.GetDebtor(), source.GetCreditor()}, unsettled: source.GetAmount() - source.GetSettled(),
-		isHeld: source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor),
+		isHeld: source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor), dueAtMS: dueAtMS,
 	}
+}
+
+func (t *Table) removeShares(shares []share) {
+	t.changeTotals(shares, -1)
+	t.days.removeShares(shares)
 }
 
 // changeTotals adds shares with sign 1, and subtracts them with -1.

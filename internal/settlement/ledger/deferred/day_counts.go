@@ -1,0 +1,80 @@
+package deferred
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// dayCountLength bounds the size of dayCounts. Days that are a multiple of it apart, about 11 years, share a count.
+const dayCountLength = 4096
+
+// dayCounts counts the deferred obligations by the UTC day of their due time. It lacks those that were deferred before
+// machine.VersionShortages, so the removal of such an obligation stops at a count of 0.
+type dayCounts struct {
+	// countByDay is nil while peakDayCount is 0.
+	countByDay   []uint32
+	peakDayCount uint32
+}
+
+func getDayIndex(dueAtMS int64) int { return int(uint64(dueAtMS/swap.DayMS) % dayCountLength) }
+
+func (c *dayCounts) addShares(shares []share) {
+	if c.countByDay == nil {
+		c.countByDay = make([]uint32, dayCountLength)
+	}
+	for _, added := range shares {
+		count := &c.countByDay[getDayIndex(added.dueAtMS)]
+		*count++
+		c.peakDayCount = max(c.peakDayCount, *count)
+	}
+}
+
+func (c *dayCounts) removeShares(shares []share) {
+	if c.countByDay == nil {
+		return
+	}
+	isPeakChanged := false
+	for _, removed := range shares {
+		if count := &c.countByDay[getDayIndex(removed.dueAtMS)]; *count > 0 {
+			isPeakChanged = isPeakChanged || *count == c.peakDayCount
+			*count--
+		}
+	}
+	if isPeakChanged {
+		c.updatePeak()
+	}
+}
+
+func (c *dayCounts) updatePeak() {
+	if c.peakDayCount = slices.Max(c.countByDay); c.peakDayCount == 0 {
+		c.countByDay = nil
+	}
+}
+
+// GetPeakDayCount returns the largest number of obligations that are due on one day.
+func (t *Table) GetPeakDayCount() int { return int(t.days.peakDayCount) }
+
+// GetDayCount returns the number of obligations that are due on the day of dueAtMS.
+func (t *Table) GetDayCount(dueAtMS int64) int {
+	if t.days.countByDay == nil {
+		return 0
+	}
+	return int(t.days.countByDay[getDayIndex(dueAtMS)])
+}
+
+// EncodeDayCounts returns the argument of LoadDayCounts.
+func (t *Table) EncodeDayCounts() []uint32 { return slices.Clone(t.days.countByDay) }
+
+// LoadDayCounts sets the counts of an empty table.
+func (t *Table) LoadDayCounts(counts []uint32) error {
+	if len(counts) == 0 {
+		return nil
+	} else if len(counts) != dayCountLength {
+		return fmt.Errorf("deferred_day_counts has length=%d, expected %d", len(counts), dayCountLength)
+	}
+	t.days.countByDay = slices.Clone(counts)
+	t.days.updatePeak()
+	return nil
+}
