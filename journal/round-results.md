@@ -65,12 +65,12 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 36 | partly fixed | Each debtor has a share of a full ledger. Value dates, shortages and quotas on each gateway remain |
 | 37 | stated limit | Deletion of an export's newest days |
 | 38 | not fixed | Analysed: it needs a retention with a gap in every reader |
-| 39 | fixed | Growth is refused before memory ends; tested with mock cgroup files |
+| 39 | partly fixed | Growth is refused before most machines exhaust their memory; one alone still can. Tested with mock cgroup files |
 | 40 | partly fixed | Full disks, repair, deletion and a scrub; the log archive's files are not scrubbed |
 | 41 | partly fixed | An orderly shutdown is exempt; a crash is not |
 | 42 | stated limit | Impossible; has a test |
 | 43 | attempted | Admission by capacity fixes a likely cause. The black-box check on three saturated cores still misses the bound |
-| 44 | not fixed | Impossible on three machines; a design choice on more |
+| 44 | not fixed | One attempt failed. Refusing writes while detached, or separate gateways, would fix it |
 | 45 | partly fixed | As K41 |
 | 46 | partly fixed | No client sees such a cycle; it still has no outcome |
 | 47 | partly fixed | Never `IN_DOUBT`; a recent settlement can be `UNAVAILABLE` |
@@ -78,7 +78,7 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 49 | stated limit | Impossible; has a test |
 | 50 | partly fixed | The tested case; not without any marker |
 | 51 | not reached | Row with a benchmark only |
-| 52 | fixed | Several legs in flight, up to 8,000 debts in each round trip |
+| 52 | partly fixed | Several legs in flight; a pair above 8,000 debts in each round trip still falls behind |
 | 53 | fixed | Only because the previous release is now 0.5.0; no code changed |
 | 54 | partly fixed | A majority sets the pace, and overloaded leaders, drivers and finders move. A gateway and an archive do not |
 | 55 | partly fixed | Its log is bounded by its disk, but it stays behind |
@@ -87,7 +87,7 @@ The numbers are those of the list of known bugs at 9c80b0ab.
 | 58 | not fixed | Designs examined, none built |
 | 59 | partly fixed | No restart after an error, and ledger 2 confirms ledger 1's outage; rows with tests for the rest |
 | 60 | not fixed | Analysed: its case needs 20 million cycles in sequence |
-| 61 | fixed | Bursts are paced, and get further attempts |
+| 61 | partly fixed | Bursts are paced, and get further attempts; not for an agent of under 8 locks |
 | 62 | not fixed | Designs examined, none built |
 | 63 | attempted | Not reproduced (no netem); row without a test |
 | 64 | fixed | The voting record keeps the bound of the last served run apart |

@@ -434,6 +434,26 @@ func TestRestoreLetsANewBindingAcceptOnlyItsOwnEarlierIncarnation(t *testing.T) 
 	f.startIncarnation()
 }
 
+// The incarnation of an earlier restore from the same copy looks like that of another cluster.
+func TestKnownIssueSecondRestoreOfANewBindingAcceptsItsOwnVault(t *testing.T) {
+	t.Parallel()
+	startRestoredLedger := func(restoredAtMS int64) *fixture {
+		f := newFixture(t)
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		f.timeMS = restoredAtMS
+		f.applyLossEntry(lossEntries["restore"])
+		return f
+	}
+	firstID, second := startRestoredLedger(startMS+1).readBacking(0).Backing.IncarnationId, startRestoredLedger(startMS+2)
+	event := &pb.ChainEvent{Sequence: 1, BlockHash: "hash", Address: "0xab", IncarnationId: firstID}
+	var err error
+	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: &pb.AttestCommand{Events: []*pb.ChainEvent{event}}}}
+	if result := second.asMember("a").sendWrite(command); result.Error != nil {
+		err = result.Error
+	}
+	knownissue.ExpectFailure(t, "backs another cluster's ledger", err)
+}
+
 func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
 	t.Parallel()
 	for version, expectedCount := range map[uint8]uint64{machine.VersionWithdrawalAddresses - 1: 0, machine.VersionWithdrawalAddresses: 1} {

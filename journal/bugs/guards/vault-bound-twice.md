@@ -29,3 +29,8 @@ A compare-and-swap in the contract was rejected: it would not cover deployed vau
 **Cost.** If both start within the chain's finality delay, the second fences the first once, and the first needs `ledger resume`. A direct call of `BindVault` for a used vault needs `is_takeover`.
 
 **Tests.** `TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst`, `TestNewBindingRefusesTheEventsOfAnotherClustersVault`. They replace an expected failure that asked the second `BindVault` itself to fail.
+
+## Still open
+
+A second restore of a copy from between the binding and the attestors' start cannot tell the first restore's incarnation from another cluster's, and needs `bind --take-over`.
+That is the price of keeping the refusal across a restore. Accepting it would credit deposits twice.
