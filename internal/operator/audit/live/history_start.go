@@ -15,19 +15,20 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// An open day retains history beyond history_retention. The API does not report a ledger's horizon, so that history
+// An open day retains history beyond history_retention. A ledger of release 0.5.0 reports no horizon, so that history
 // counts as complete only from a time that provably follows every expired record.
+// After history_retention has been raised, less history is retained than it says, which only the horizons show.
 
 // dayListTimeout bounds the delay that an unreachable ledger adds to the start of an audit.
 const dayListTimeout = 5 * time.Second
 
 // FindDefaultSinceMS returns the lowest audit.Config.SinceMS whose history expires during an audit only if a day closes.
-// If a group does not answer within timeout, it returns GetEarliestSinceMS with isFallback, and the audit may pass only
+// If a group does not answer within timeout, it returns findRetentionSinceMS with isFallback, and the audit may pass only
 // after CheckOmittedHistory.
 func FindDefaultSinceMS(
 	ctx context.Context, api *client.Client, network *pb.Network, nowMS int64, timeout time.Duration,
 ) (sinceMS int64, isFallback bool) {
-	retentionSinceMS := GetEarliestSinceMS(network, nowMS)
+	retentionSinceMS := findRetentionSinceMS(ctx, api, network, nowMS)
 	listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 	defer cancel()
 	closedDay, hasDays, err := findExpirableDay(listContext, api)
@@ -43,6 +44,21 @@ func FindDefaultSinceMS(
 		return retentionSinceMS, true
 	}
 	return min(retentionSinceMS, max(openDaySinceMS, completeSinceMS)), false
+}
+
+// findRetentionSinceMS is GetEarliestSinceMS, raised to the horizon of each group that answers. It leaves any other group,
+// and a horizon that allows no period before nowMS, to checkHistoryStart.
+func findRetentionSinceMS(ctx context.Context, api *client.Client, network *pb.Network, nowMS int64) int64 {
+	ctx, cancel := context.WithTimeout(ctx, dayListTimeout)
+	defer cancel()
+	cluster, _ := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	sinceMS := GetEarliestSinceMS(network, nowMS)
+	for _, stream := range (&Follower{api: api, network: network}).listStreams() {
+		if horizonMS, _ := getHorizonMS(cluster, stream); horizonMS > 0 && horizonMS+getLeadMS(network) <= nowMS {
+			sinceMS = max(sinceMS, horizonMS+getLeadMS(network))
+		}
+	}
+	return sinceMS
 }
 
 // CheckOmittedHistory fails if a ledger that report covers, or a shard, retains a record for a day beyond
@@ -254,29 +270,42 @@ func (f *Follower) readRetainedHorizonMS(ctx context.Context, stream groupStream
 	if err != nil {
 		return 0, err
 	}
-	status, err := f.waitForShardStatus(ctx, stream.shard)
-	if horizonMS := status.GetHistoryStartMs(); horizonMS > 0 && horizonMS < tip.timeMS-f.network.RetentionMs {
+	horizonMS, err := f.readHorizonMS(ctx, stream)
+	if horizonMS > 0 && horizonMS < tip.timeMS-f.network.RetentionMs {
 		return horizonMS, nil
 	}
 	return math.MaxInt64, err
 }
 
-// waitForShardStatus retries, because GetClusterStatus succeeds without the status of a shard that answers late.
-func (f *Follower) waitForShardStatus(ctx context.Context, shard uint32) (*pb.CoordinatorStatus, error) {
+// readHorizonMS returns the time from which no record of stream has expired, or 0 if its release does not report it.
+// It retries, because GetClusterStatus succeeds without the status of a group that answers late.
+func (f *Follower) readHorizonMS(ctx context.Context, stream groupStream) (int64, error) {
 	for {
 		cluster, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		for _, group := range cluster.Shards {
-			if group.Status.GetShard() == shard {
-				return group.Status, nil
-			}
+		if horizonMS, hasStatus := getHorizonMS(cluster, stream); hasStatus {
+			return horizonMS, nil
 		}
 		if err := sleepFor(ctx, statusRetryInterval); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
+}
+
+func getHorizonMS(cluster *pb.ClusterStatus, stream groupStream) (horizonMS int64, hasStatus bool) {
+	for _, group := range cluster.GetLedgers() {
+		if group.Status != nil && group.Status.Ledger == stream.ledger {
+			return group.Status.HistoryStartMs, true
+		}
+	}
+	for _, group := range cluster.GetShards() {
+		if group.Status != nil && group.Status.Shard == stream.shard {
+			return group.Status.HistoryStartMs, true
+		}
+	}
+	return 0, false
 }
 
 func hasTime(r record) bool { return r.timeMS != 0 }
@@ -284,7 +313,11 @@ func hasTime(r record) bool { return r.timeMS != 0 }
 // checkHistoryStart fails if a stream's record of timeMS or later may have expired.
 func (f *Follower) checkHistoryStart(ctx context.Context, stream groupStream, timeMS int64) error {
 	tip, err := readRecord(ctx, stream.follow, 0, true, hasTime)
-	if err != nil || timeMS >= tip.timeMS-f.network.RetentionMs {
+	if err != nil {
+		return err
+	}
+	horizonMS, err := f.readHorizonMS(ctx, stream)
+	if err != nil || timeMS >= cmp.Or(horizonMS, tip.timeMS-f.network.RetentionMs) {
 		return err
 	}
 	startMS, err := f.findHistoryStartMS(ctx, stream, nil)
