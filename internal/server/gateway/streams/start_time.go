@@ -3,14 +3,12 @@ package streams
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/replica/core"
-	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -29,8 +27,9 @@ var errRecordRead = errors.New("the first record has been read")
 type startTime struct {
 	time      time.Time
 	retention time.Duration
-	// hasInjectedSkew is true if the settings move a ledger's clock, so that its agreement with this one proves nothing.
-	hasInjectedSkew bool
+	// injectedSkew is the most by which the settings move a ledger's clock. Unless it is 0, that clock's agreement with this
+	// one proves nothing.
+	injectedSkew time.Duration
 }
 
 // historyStartQuery is the method QueryHistoryStartMS of a ledger or a shard.
@@ -42,10 +41,11 @@ func (s *Service) getStartTime(ageMS int64) startTime {
 		return startTime{}
 	}
 	now, settings := time.Now(), s.getFileSettings()
-	return startTime{
-		time: now.Add(-time.Duration(min(ageMS, now.UnixMilli())) * time.Millisecond), retention: settings.HistoryRetention,
-		hasInjectedSkew: slices.ContainsFunc(settings.GetLedgers(), func(ledger config.Ledger) bool { return ledger.ClockSkew != 0 }),
+	start := startTime{time: now.Add(-time.Duration(min(ageMS, now.UnixMilli())) * time.Millisecond), retention: settings.HistoryRetention}
+	for _, ledger := range settings.GetLedgers() {
+		start.injectedSkew = max(start.injectedSkew, ledger.ClockSkew.Abs())
 	}
+	return start
 }
 
 // getAge takes the greater of two readings, because the wall clock can step back, and the monotonic clock omits a suspension.
@@ -93,7 +93,7 @@ func (s startTime) findCursor(
 		return 0, pb.NewError(apierror.CursorExpired, "%s: the stream's start has age=%s, expected at most history_retention=%s",
 			group.Name, age.Round(time.Second), s.retention)
 	}
-	startMS, err := s.convertToGroupTime(ctx, group, tipCursor)
+	startMS, requiredMS, err := s.convertToGroupTime(ctx, group, tipCursor)
 	if err != nil {
 		return 0, err
 	}
@@ -120,9 +120,9 @@ func (s startTime) findCursor(
 	if followsExpired {
 		if historyStartMS, err := queryHistoryStart(ctx); err != nil {
 			return 0, err
-		} else if historyStartMS > startMS {
+		} else if historyStartMS > requiredMS {
 			return 0, pb.NewError(apierror.CursorExpired, "%s: the stream's start has time_ms=%d, but the records before time_ms=%d have expired",
-				group.Name, startMS, historyStartMS)
+				group.Name, requiredMS, historyStartMS)
 		}
 	}
 	// A restore or an accepted loss may have undone the cursor before a record.
@@ -131,31 +131,34 @@ func (s startTime) findCursor(
 }
 
 // convertToGroupTime returns the start by the clock of group, or an earlier time. It awaits an entry after tipCursor,
-// whose own time may precede an outage.
-func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Group, tipCursor uint64) (startMS int64, _ *pb.Error) {
+// whose own time may precede an outage. If the clocks disagree, startMS allows for the most that a group's time can gain, and
+// requiredMS, from which no record may have expired, only for the gain that the disagreement explains.
+func (s startTime) convertToGroupTime(ctx context.Context, group *groupclient.Group, tipCursor uint64) (startMS, requiredMS int64, _ *pb.Error) {
 	err := group.Client.Subscribe(ctx, machine.StreamEvents, tipCursor, func(cursor uint64, timeMS int64, _ []byte) error {
 		if cursor == tipCursor {
 			return nil
 		}
 		age := s.getAge()
-		if s.hasInjectedSkew || hasClockDisagreement(timeMS) {
-			age = core.GetMaxTimeAdvance(age)
-		}
-		// The age is rounded up.
+		// The ages are rounded up.
 		startMS = timeMS - age.Milliseconds() - 1
+		requiredMS = startMS
+		if step, offset := measureClocks(timeMS); s.injectedSkew > 0 || max(step, offset) > maxClockDifference {
+			startMS = timeMS - core.GetMaxTimeAdvance(age).Milliseconds() - 1
+			requiredMS = max(startMS, requiredMS-(step+offset+s.injectedSkew).Milliseconds())
+		}
 		return errRecordRead
 	})
 	if errors.Is(err, errRecordRead) {
-		return startMS, nil
+		return startMS, requiredMS, nil
 	}
-	return 0, group.ConvertError(err)
+	return 0, 0, group.ConvertError(err)
 }
 
-// hasClockDisagreement reports whether a group with the present time groupTimeMS may have run faster than this process's
-// clock: the two differ, or this machine's wall clock has stepped.
-func hasClockDisagreement(groupTimeMS int64) bool {
-	step := time.Since(processStartTime.Round(0)) - time.Since(processStartTime)
-	return max(step.Abs(), time.Since(time.UnixMilli(groupTimeMS)).Abs()) > maxClockDifference
+// measureClocks returns the signs that a group with the present time groupTimeMS has run faster than this process's clock:
+// how far this machine's wall clock has stepped, and how far it is from the group's time.
+func measureClocks(groupTimeMS int64) (step, offset time.Duration) {
+	step = time.Since(processStartTime.Round(0)) - time.Since(processStartTime)
+	return step.Abs(), time.Since(time.UnixMilli(groupTimeMS)).Abs()
 }
 
 // nextRecord is the first message of a subscription after afterCursor.

@@ -153,6 +153,42 @@ func TestStartSkipsNoEventWhileTheGroupsTimeRunsFast(t *testing.T) {
 	}))
 }
 
+// startShortRetention returns a cluster with history_retention=20s, whose clocks differ slightly, after a deposit.
+func startShortRetention(t *testing.T) (f *apitest.Fixture, startedAt time.Time) {
+	f = apitest.StartFixture(t, "replica_count=1", "ledger_count=2", "finder_count=0",
+		"first_timeout=2s", "stagger=500ms", "max_stagger=500ms", "max_clock_skew=100ms", "history_retention=20s")
+	startedAt = time.Now()
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "early", 1))
+	return f, startedAt
+}
+
+// The margin for a fast clock reaches beyond the horizon. A slow request ages the start, so it is repeated.
+func TestStartNearTheEndOfTheRetentionIsAccepted(t *testing.T) {
+	t.Parallel()
+	f, _ := startShortRetention(t)
+	clustertest.WaitUntil(t, func() error {
+		err := f.Operator.FollowLedger(t.Context(), &pb.StreamLedgerEventsRequest{Ledger: 1}, func(*pb.LedgerEventBatch) error {
+			return errors.New("the first event is retained, expected CURSOR_EXPIRED")
+		})
+		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+			return err
+		}
+		_, err = listRequestIDsSince(t, f, time.Now().Add(-18*time.Second))
+		return err
+	})
+}
+
+func TestStartIsRefusedIfAFastClockHasExpiredALaterEvent(t *testing.T) {
+	t.Parallel()
+	f, startedAt := startShortRetention(t)
+	f.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: 60_000})
+	time.Sleep(time.Until(startedAt.Add(19500 * time.Millisecond)))
+	requestIDs, err := listRequestIDsSince(t, f, startedAt)
+	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED && !slices.Contains(requestIDs, "early") {
+		t.Errorf("request_ids=%q with error=%v, expected request_id=early or CURSOR_EXPIRED", requestIDs, err)
+	}
+}
+
 // The shift stands for a reboot of every machine that ends a lag of the group's time.
 func TestKnownIssueStartSkipsNoEventAcrossAJumpOfTheGroupsTime(t *testing.T) {
 	t.Parallel()
