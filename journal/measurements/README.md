@@ -16,7 +16,7 @@
 - [What the fixes of versions 4 to 6 cost in speed](cost-of-version-6.md)
 - [What version 7 and the log archive cost in speed](cost-of-version-7.md)
 - [Failover, slow followers and the replica's CPU under load](failover-under-load.md)
-- [Faults at full load on separate machines](faults-at-the-limit.md)
+- [Faults at full load on separate machines](faults-at-the-limit.md) (known issue)
 - [The checks on the finished code](final-check.md)
 - [The final runs on one machine](final-one-machine-runs.md)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)

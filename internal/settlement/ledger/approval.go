@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -65,8 +66,8 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 		return result
 	}
 	switch stored, earlierVoid := l.approvals.FindItem(l.getApprovalID(command)), l.findVoidApproval(command.GetDecideWithdrawal()); {
-	case stored != nil && computeWriteDigest(stored.Command) != computeWriteDigest(command):
-		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+	case stored != nil && l.computeWriteDigest(stored.Command) != l.computeWriteDigest(command):
+		return newRejection(getConflictCode(stored, command),
 			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
 	case stored != nil && l.hasPaidFlag(command) && !l.hasPaidFlag(stored.Command) && !isOvertaking:
 		if l.isActorDelegated {
@@ -102,7 +103,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 	stored := &pb.PendingApproval{}
 	requireReadable(stored.UnmarshalVT(pb.Encode(
 		&pb.PendingApproval{Approval: approval, Command: command, RevocationSequence: header.RevocationSequence})))
-	l.approvals.AddItem(approval.Id, l.timeMS, stored)
+	l.addApproval(stored)
 	l.emitApproval(stored.Approval)
 	return l.reportPendingApproval(stored.Approval)
 }
@@ -110,14 +111,26 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 // checkPendingID returns the result of a member's command if an operator's write with its ID and other fields awaits an
 // approval, or else nil. An operator has got ID_CONFLICT for those fields, or would, and that is a verdict.
 func (l *Ledger) checkPendingID(command *pb.LedgerCommand) *pb.LedgerResult {
-	if l.version < machine.VersionPendingIDs || command.Reapplication != nil || !l.isAwaitingApproval(command) ||
-		computeWriteDigest(l.approvals.FindItem(l.getApprovalID(command)).Command) == computeWriteDigest(command) {
+	if l.version < machine.VersionPendingIDs || command.Reapplication != nil || !l.isAwaitingApproval(command) {
+		return nil
+	}
+	stored := l.approvals.FindItem(l.getApprovalID(command))
+	if l.computeWriteDigest(stored.Command) == l.computeWriteDigest(command) {
 		return nil
 	}
 	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
 		return result
 	}
-	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "an operator's write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
+	return newRejection(getConflictCode(stored, command), "an operator's write with that ID and other fields awaits an approval on ledger=%d", l.config.ID)
+}
+
+// getConflictCode takes a command with the ID of stored and other fields. A later attempt of a post has no verdict yet, because
+// it applies if stored is rejected.
+func getConflictCode(stored *pb.PendingApproval, command *pb.LedgerCommand) pb.ErrorCode {
+	if command.GetPost().GetAttempt() > stored.Command.GetPost().GetAttempt() {
+		return pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING
+	}
+	return pb.ErrorCode_ERROR_CODE_ID_CONFLICT
 }
 
 // checkNewApproval returns nil if the ledger would store a write that needs an approval.
@@ -167,7 +180,17 @@ func (l *Ledger) applyStoredWrite(command *pb.LedgerCommand, rejection *pb.Error
 	return l.applyCommand(machine.RoleGateway, command)
 }
 
-func computeWriteDigest(command *pb.LedgerCommand) uint64 {
+// computeWriteDigest covers the fields that are compared once the ID of command is used.
+func (l *Ledger) computeWriteDigest(command *pb.LedgerCommand) uint64 {
+	switch post, request := command.GetPost(), command.GetPostTrade(); {
+	case l.version < machine.VersionPendingIDs:
+	case post != nil:
+		return computePostDigest(new(wire.ConvertPost(post)))
+	case request != nil:
+		if trade, err := swap.BuildTrade(request); err == nil {
+			return computeTradeDigest(trade)
+		}
+	}
 	command = proto.CloneOf(command)
 	if command.Rejection = nil; command.GetPost() != nil {
 		command.GetPost().Rejection = nil
@@ -225,7 +248,25 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 	return &pb.LedgerResult{Approval: decided}
 }
 
+func (l *Ledger) addApproval(stored *pb.PendingApproval) {
+	l.approvals.AddItem(stored.Approval.GetId(), stored.Approval.GetRequestedAtMs(), stored)
+	if post := stored.Command.GetPost(); post != nil {
+		if l.pendingAttempts == nil {
+			l.pendingAttempts = map[[2]string][]uint32{}
+		}
+		key := [2]string{post.Debtor, post.Id}
+		l.pendingAttempts[key] = append(l.pendingAttempts[key], post.Attempt)
+	}
+}
+
 func (l *Ledger) endApproval(decided *pb.Approval) {
+	if post := l.approvals.FindItem(decided.Id).Command.GetPost(); post != nil {
+		key := [2]string{post.Debtor, post.Id}
+		l.pendingAttempts[key] = slices.DeleteFunc(l.pendingAttempts[key], func(attempt uint32) bool { return attempt == post.Attempt })
+		if len(l.pendingAttempts[key]) == 0 {
+			delete(l.pendingAttempts, key)
+		}
+	}
 	l.approvals.RemoveItem(decided.Id)
 	l.storeMessage(l.buildKey(keyApproval, decided.Id), decided)
 	l.emitApproval(decided)

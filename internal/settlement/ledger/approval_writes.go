@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,7 +20,7 @@ func (l *Ledger) getApprovalID(command *pb.LedgerCommand) string {
 	owner, requestID := getRequestID(command)
 	switch post, trade := command.GetPost(), command.GetPostTrade(); {
 	case post != nil:
-		return getPostApprovalID(post.Debtor, post.Id, post.Attempt)
+		return l.getPostApprovalID(post.Debtor, post.Id, post.Attempt)
 	case command.GetTransfer() != nil && l.version >= machine.VersionStatedPayouts && l.approvals.FindItem(formatApprovalID(owner, requestID)) == nil:
 		// A second operator may have reviewed the withdrawal without is_already_paid.
 		if paidID := formatApprovalID(owner, requestID+"\x00\x00\x00paid"); l.hasPaidFlag(command) || l.approvals.FindItem(paidID) != nil {
@@ -42,7 +43,12 @@ func (l *Ledger) hasPaidFlag(command *pb.LedgerCommand) bool {
 	return command.GetTransfer().GetIsAlreadyPaid() && l.version >= machine.VersionStatedPayouts
 }
 
-func getPostApprovalID(debtor, id string, attempt uint32) string {
+// getPostApprovalID returns the ID of a pending approval of the post, whatever its attempt, or else that of a new one.
+func (l *Ledger) getPostApprovalID(debtor, id string, attempt uint32) string {
+	attempts := l.pendingAttempts[[2]string{debtor, id}]
+	if len(attempts) > 0 && !slices.Contains(attempts, attempt) && l.version >= machine.VersionPendingIDs {
+		attempt = slices.Max(attempts)
+	}
 	return formatApprovalID(debtor, id+"\x00"+strconv.Itoa(int(attempt)))
 }
 
@@ -68,8 +74,7 @@ func (l *Ledger) needsPostApproval(post *wire.Post) bool {
 
 // isPostAwaitingApproval is isAwaitingApproval for a post, without building its command.
 func (l *Ledger) isPostAwaitingApproval(post *wire.Post) bool {
-	return l.approvals.GetCount() > 0 && l.version >= machine.VersionGuardTable &&
-		l.approvals.FindItem(getPostApprovalID(post.Debtor, post.ID, post.Attempt)) != nil
+	return l.approvals.GetCount() > 0 && l.version >= machine.VersionGuardTable && len(l.pendingAttempts[[2]string{post.Debtor, post.ID}]) > 0
 }
 
 // describeLargeWrite returns the description of a write that needs an approval, or nil.

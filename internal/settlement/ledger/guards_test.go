@@ -190,6 +190,56 @@ func TestMemberCannotReuseAnIDThatAwaitsAnApproval(t *testing.T) {
 	}
 }
 
+func TestSameTermsDoNotConflictWithAPendingTrade(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint8]pb.ErrorCode{
+		machine.VersionPendingIDs - 1: pb.ErrorCode_ERROR_CODE_ID_CONFLICT, machine.VersionPendingIDs: codeApprovalPending,
+	} {
+		f := newFundedFixtureInVersion(t, version)
+		buildTrade := func(sliceCount uint32) *pb.LedgerCommand {
+			return &pb.LedgerCommand{Kind: &pb.LedgerCommand_PostTrade{PostTrade: &pb.PostTradeRequest{
+				Id: "trade", Party: "alice", Counterparty: "bob", PayLedger: 1, PayAmount: 20, ReceiveLedger: 2, ReceiveAmount: 20, SliceCount: sliceCount,
+			}}}
+		}
+		olga := f.asOperator("olga")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		olga.expectWrite(buildTrade(0), codeApprovalPending)
+		olga.expectWrite(buildTrade(1), expected)
+		f.asMember("alice").expectWrite(buildTrade(1), codeSuccess)
+	}
+}
+
+func TestOtherAttemptDoesNotOvertakeAPendingPost(t *testing.T) {
+	t.Parallel()
+	buildPost := func(amount int64, attempt uint32) *pb.PostCommand {
+		return &pb.PostCommand{Debtor: "alice", Id: "debt", Creditor: "bob", Amount: amount, Attempt: attempt}
+	}
+	for version, expected := range map[uint8]pb.ErrorCode{machine.VersionPendingIDs - 1: codeSuccess, machine.VersionPendingIDs: codeApprovalPending} {
+		f := newFundedFixtureInVersion(t, version)
+		olga := f.asOperator("olga")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		olga.expectWrite(buildPost(20, 0), codeApprovalPending)
+		f.asMember("alice").expectWrite(buildPost(5, 1), expected)
+	}
+	for state, expected := range map[pb.ApprovalState]pb.ErrorCode{
+		pb.ApprovalApproved: pb.ErrorCode_ERROR_CODE_ID_CONFLICT, pb.ApprovalRejected: codeSuccess,
+	} {
+		f := newFundedFixture(t)
+		olga, alice := f.asOperator("olga"), f.asMember("alice")
+		olga.expectWrite(buildThreshold(10), codeSuccess)
+		approvalID := olga.expectWrite(buildPost(20, 1), codeApprovalPending).Approval.Id
+		f.restartLedger()
+		if otherID := olga.expectWrite(buildPost(20, 2), codeApprovalPending).Approval.Id; otherID != approvalID {
+			t.Errorf("attempt=2 awaits approval_id=%s, expected %s", otherID, approvalID)
+		}
+		alice.expectWrite(buildPost(6, 0), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+		olga.expectWrite(buildPost(5, 2), codeApprovalPending)
+		f.asOperator("otto").decideApproval(approvalID, state, codeSuccess)
+		alice.expectWrite(buildPost(6, 0), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+		alice.expectWrite(buildPost(5, 2), expected)
+	}
+}
+
 func TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

@@ -91,6 +91,8 @@ type Ledger struct {
 	// approvalThreshold is that of pb.LedgerStatus. approvals is keyed by pb.Approval.id.
 	approvalThreshold int64
 	approvals         pending.Table[pb.PendingApproval]
+	// pendingAttempts indexes the posts among approvals by debtor and ID. Only an earlier version stores several for one.
+	pendingAttempts map[[2]string][]uint32
 	// backing is nil unless the ledger has a vault. A command replaces it before it modifies it.
 	backing  *pb.Backing
 	payouts  payoutTable

@@ -76,7 +76,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		l.payouts.storePayout(payout)
 	}
 	for _, stored := range header.PendingApprovals {
-		l.approvals.AddItem(stored.Approval.GetId(), stored.Approval.GetRequestedAtMs(), stored)
+		l.addApproval(stored)
 	}
 	for _, change := range header.LaterChanges {
 		l.laterChanges[dayAccount{change.Date, change.Account}] = change.Amount

@@ -47,7 +47,7 @@ var unstoredFields = []string{
 	"waitingLegs.outgoing", "waitingLegs.incoming",
 	"withdrawalTable.total", "withdrawalTable.counts",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
-	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
+	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions", "Ledger.pendingAttempts",
 	"obligationTable.reloadedOrder", "obligationTable.reloadedCount", "obligationTable.compactedSequence",
 	"Table.count", "Table.maxDebtCount", "dayCounts.peakDayCount",
 	"Table.totals", "totals.overdueLegCount",
