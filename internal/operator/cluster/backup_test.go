@@ -190,6 +190,13 @@ func TestRepeatedEnableKeepsTheOmittedOptions(t *testing.T) {
 	requireRepetition(config.Backup{Location: objectstore.Location{Address: t.TempDir()}, Interval: first.Interval, Retention: first.Retention})
 	requireNoError(t, recovery.DisableBackup(t.Context(), started.Access))
 	requireRepetition(config.Backup{Location: first.Location, Interval: time.Minute, Retention: first.Retention})
+
+	// Without the descriptor, the setting for another location does not apply.
+	waitForCut(t, started.Access)
+	enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	waitForCut(t, started.Access)
+	requireNoError(t, os.Remove(filepath.Join(first.Location.Address, "backup.json")))
+	requireErrorContaining(t, recovery.ConfigureBackup(t.Context(), started.Access, &first, recovery.OmittedOptions{Retention: true}), "pass --retention")
 }
 
 func TestSingleBackupUnderLoadPausesNothing(t *testing.T) {

@@ -63,8 +63,10 @@ func ConfigureBackup(ctx context.Context, access *cluster.Access, settings *conf
 		return err
 	}
 	// A damaged file is replaced. The location then still has the retention.
+	var isPresentLocation bool
 	if present, err := config.LoadBackup(access.GetCredentialsDirectory()); err == nil {
 		omitted.copyValues(settings, present)
+		isPresentLocation = location.Address == present.Location.Address
 	}
 	if err := settings.Validate(); err != nil {
 		return err
@@ -79,7 +81,9 @@ func ConfigureBackup(ctx context.Context, access *cluster.Access, settings *conf
 		return err
 	}
 	repository := backup.NewRepository(objects, key, access.Config.ID)
-	claim := &pb.BackupClaim{RetentionNs: int64(settings.Retention), KeepsLongerRetention: omitted.Retention}
+	claim := &pb.BackupClaim{
+		RetentionNs: int64(settings.Retention), KeepsLongerRetention: omitted.Retention, IsPresentRetention: omitted.Retention && isPresentLocation,
+	}
 	if isReachable {
 		claim, err = repository.ClaimLocation(ctx, claim)
 	} else {
@@ -130,6 +134,10 @@ func claimRemoteDirectory(ctx context.Context, access *cluster.Access, request *
 	claim, err := archive.ClaimBackupDirectory(ctx, request, grpc.WaitForReady(true))
 	if status.Code(err) == codes.Unimplemented {
 		// An archive of release 0.5.0 claims the directory at its first copy.
+		if backup.NeedsStoredRetention(request.Claim) {
+			return nil, fmt.Errorf("%s runs release 0.5.0, which cannot report the retention of directory=%s; pass --retention",
+				config.BackupArchiveID, request.Directory)
+		}
 		return request.Claim, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%s cannot use directory=%s: %s", config.BackupArchiveID, request.Directory, status.Convert(err).Message())

@@ -38,7 +38,7 @@ type CopierConfig struct {
 	// GetSettings returns those of the cluster file.
 	GetSettings   func() config.Settings
 	GetConnection func(archive config.NodeID) grpc.ClientConnInterface
-	// Retention is the period within which the cluster can be restored.
+	// Retention is the period within which the cluster can be restored. A longer one of the location takes precedence.
 	Retention time.Duration
 }
 
@@ -53,6 +53,8 @@ type Copier struct {
 	isListingDue bool
 	// isUnclaimed is the Descriptor.IsUnclaimed of the last copy.
 	isUnclaimed bool
+	// retention applied at the start of the last copy.
+	retention time.Duration
 	// latest is the last manifest. Its files are complete, unless its BackupManifest is nil.
 	latest Manifest
 	// isLatestOpen is true if this Copier has written latest, and so may replace it.
@@ -128,8 +130,9 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 // take the place of the known one, as when a file system is mounted after the archive has started.
 func (c *Copier) refreshRepository(ctx context.Context) error {
 	descriptor, isNew, err := c.config.Repository.openLocation(ctx)
+	c.retention = c.selectRetention(descriptor)
 	if err == nil && descriptor.isRecovered {
-		descriptor.RetentionNS, descriptor.IsUnclaimed = c.config.Retention.Nanoseconds(), c.isUnclaimed
+		descriptor.RetentionNS, descriptor.IsUnclaimed = c.retention.Nanoseconds(), c.isUnclaimed
 		err = c.config.Repository.writeDescriptor(ctx, descriptor)
 	}
 	if err != nil {
@@ -264,7 +267,9 @@ func (s *sealedArchives) endBarriers() error {
 
 // storeManifest uploads the new files, and then the manifest that lists them.
 func (c *Copier) storeManifest(ctx context.Context, sealed *sealedArchives) (err error) {
-	next := &pb.BackupManifest{Deployment: sealed.checkpoints[0].Deployment, FirstTimeMs: sealed.timeMS, LastTimeMs: sealed.timeMS}
+	next := &pb.BackupManifest{
+		Deployment: sealed.checkpoints[0].Deployment, FirstTimeMs: sealed.timeMS, LastTimeMs: sealed.timeMS, RetentionNs: c.retention.Nanoseconds(),
+	}
 	isExtension := c.canExtendLatest(sealed)
 	if isExtension {
 		next.FirstTimeMs, next.CutTimeMs, next.Barriers = c.latest.FirstTimeMs, c.latest.CutTimeMs, slices.Clone(c.latest.Barriers)
@@ -312,7 +317,7 @@ func (c *Copier) confirmManifest(ctx context.Context, written Manifest) error {
 
 func (c *Copier) canExtendLatest(sealed *sealedArchives) bool {
 	if !c.isLatestOpen || !proto.Equal(c.latest.Deployment, sealed.checkpoints[0].Deployment) ||
-		sealed.timeMS-c.latest.FirstTimeMs >= min(maxManifestPeriod, c.config.Retention).Milliseconds() {
+		sealed.timeMS-c.latest.FirstTimeMs >= min(maxManifestPeriod, c.retention).Milliseconds() {
 		return false
 	}
 	return slices.EqualFunc(c.latest.Archives, sealed.checkpoints, isContinuedBy)

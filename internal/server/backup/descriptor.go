@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -30,7 +31,7 @@ type Descriptor struct {
 	ClusterID string `json:"cluster_id"`
 	// KeyID tells a wrong key from a damaged backup.
 	KeyID string `json:"key_id"`
-	// RetentionNS is that of the last claim, or 0.
+	// RetentionNS is that of the last claim, or 0 if it is unknown. With isRecovered, it may be that of an earlier claim.
 	RetentionNS int64 `json:"retention_ns,omitempty"`
 	// IsUnclaimed is true if a Copier has found the location empty, and no operator has claimed it since.
 	IsUnclaimed bool `json:"is_unclaimed,omitempty"`
@@ -84,6 +85,7 @@ func recoverDescriptor(ctx context.Context, objects objectstore.Store, loadKey f
 			return Descriptor{}, err
 		}
 		repository.descriptor.ClusterID, repository.descriptor.isRecovered = cluster.ID, true
+		repository.descriptor.RetentionNS = manifest.RetentionNs
 		return repository.descriptor, nil
 	}
 	return Descriptor{}, fmt.Errorf("the key with key_id=%s decrypts none of %d", repository.descriptor.KeyID, len(names))
@@ -154,11 +156,24 @@ func (r *Repository) findForeignObject(ctx context.Context) (string, error) {
 	return "", nil
 }
 
+// NeedsStoredRetention reports whether the operator has not chosen the retention of claim for its location.
+func NeedsStoredRetention(claim *pb.BackupClaim) bool {
+	return claim.GetKeepsLongerRetention() && !claim.GetIsPresentRetention()
+}
+
 // ClaimLocation records the operator's decision to use the location, and returns the retention that then holds.
 func (r *Repository) ClaimLocation(ctx context.Context, claim *pb.BackupClaim) (*pb.BackupClaim, error) {
 	stored, _, err := r.openLocation(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if NeedsStoredRetention(claim) && (stored.isRecovered || stored.RetentionNS == 0) {
+		if names, err := r.objects.ListObjects(ctx, manifestDirectory); err != nil {
+			return nil, err
+		} else if len(names) > 0 {
+			return nil, fmt.Errorf("the location holds a backup whose %s is lost or names no retention, "+
+				"and retention=%s may delete states that it should keep; pass --retention", DescriptorName, time.Duration(claim.RetentionNs))
+		}
 	}
 	claimed := r.descriptor
 	if claimed.RetentionNS = claim.GetRetentionNs(); claim.GetKeepsLongerRetention() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,14 +60,25 @@ func (c *Copier) lacksChunks(manifest *pb.BackupManifest) bool {
 	return slices.ContainsFunc(listChunks(manifest), func(id []byte) bool { return !c.storedChunks[formatChunkName(id)] })
 }
 
+// selectRetention returns the longer of the configured and the location's retention. They differ until a claim's settings
+// have reached the archive, and if the claim was for another backup, such as the one under a mount point.
+func (c *Copier) selectRetention(descriptor Descriptor) time.Duration {
+	return max(c.config.Retention, time.Duration(descriptor.RetentionNS))
+}
+
 // pruneRepository deletes the manifests that have ended before the retention period, and then every unlisted chunk.
 // It keeps the manifest of the last cut before that period, which is the state at its start.
 func (c *Copier) pruneRepository(ctx context.Context) error {
-	horizonMS, latestName := c.latest.LastTimeMs-c.config.Retention.Milliseconds(), c.latest.name
 	manifests, err := c.config.Repository.ReadManifests(ctx)
 	if err != nil {
 		return err
 	}
+	// A claim may have extended the retention during the copy.
+	descriptor, err := c.config.Repository.CheckDescriptor(ctx)
+	if err != nil {
+		return err
+	}
+	horizonMS, latestName := c.latest.LastTimeMs-c.selectRetention(descriptor).Milliseconds(), c.latest.name
 	if err := c.dropMissingChunks(ctx); err != nil {
 		return err
 	}
