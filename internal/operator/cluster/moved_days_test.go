@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,6 +79,62 @@ func TestCheckOfMovedDaysReadsEachRecord(t *testing.T) {
 	requireNoError(t, recovery.CheckMovedDays(t.Context(), started.Access))
 	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
 	requireErrorContaining(t, recovery.CheckMovedDays(t.Context(), started.Access), "list the moved days of ledger=2")
+}
+
+func TestUnreadableDayRecordStopsNoCopyOfAnother(t *testing.T) {
+	t.Parallel()
+	clusterDirectory := t.TempDir()
+	started := clustertest.StartInDirectory(t, clusterDirectory, "ledger_count=2", "finder_count=0", "replica_count=1")
+	api, location := started.NewOperatorClient(), objectstore.Location{Address: t.TempDir()}
+	// More days than concurrent copies.
+	const dayCount, recordsPerDate = 12, 4
+	for day := range dayCount {
+		requireNoError(t, dropResult(api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: fmt.Sprint(day), Amount: 5})))
+		requireNoError(t, dropResult(api.CloseDayAndWait(t.Context(), &pb.CloseDayRequest{Date: fmt.Sprintf("2026-03-%02d", day+1)})))
+	}
+	moveDays(t, started, location)
+	clustertest.WaitUntil(t, func() error {
+		bounds := recovery.ListMovedDayBounds(t.Context(), started.Access)
+		if len(bounds) != 4 || bounds[1].Seal.Date+bounds[3].Seal.Date != 2*(bounds[0].Seal.Date+dayCount-1) {
+			return fmt.Errorf("moved days=%v, expected %d of each ledger", bounds, dayCount)
+		}
+		return nil
+	})
+	listRecordPaths := func(directory string) []string {
+		paths, err := filepath.Glob(filepath.Join(directory, "days", "*"))
+		requireNoError(t, err)
+		return paths
+	}
+	// The first ledger's first day has two records, and each of the copies below lacks one or both.
+	damagedPath := listRecordPaths(location.Address)[0]
+	damagedName := filepath.Base(damagedPath)
+	requireOtherDays := func(directory string, err error) {
+		t.Helper()
+		requireErrorContaining(t, err, damagedName)
+		if actual, expected := len(listRecordPaths(directory)), dayCount*recordsPerDate-2; actual < expected {
+			t.Errorf("directory=%s has record_count=%d after error=%v, expected at least %d", directory, actual, err, expected)
+		}
+	}
+	requireNoError(t, os.Truncate(damagedPath, 20))
+	requireNoError(t, filepath.WalkDir(clusterDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(path) == damagedName {
+			return os.Remove(path)
+		}
+		return nil
+	}))
+
+	_, single := createBackup(t, started)
+	requireOtherDays(single, recovery.AddMovedDays(t.Context(), started.Access, single))
+
+	repaired := objectstore.Location{Address: t.TempDir()}
+	enableBackup(t, started.Access, repaired)
+	requireOtherDays(repaired.Address, dropResult(recovery.RepairMovedDays(t.Context(), started.Access)))
+
+	copied := objectstore.Location{Address: t.TempDir()}
+	enableBackup(t, started.Access, copied)
+	_, err := recovery.CopyMovedDays(t.Context(), started.Access, recovery.Source{Location: location, KeyFile: recovery.GetKeyFile(started.Access)})
+	requireOtherDays(copied.Address, err)
+	requireErrorContaining(t, err, "copy-days OTHER_BACKUP")
 }
 
 func closeMovedDates(t *testing.T, api *client.Client) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,24 +78,44 @@ func ListMovedDayBounds(ctx context.Context, access *cluster.Access) (bounds []M
 	return bounds
 }
 
-// checkDayRecords compares each record of days with their seals. getRecord takes a pb.DayRecord.name, and runs concurrently.
-func checkDayRecords(ctx context.Context, days []MovedDay, getRecord func(ctx context.Context, name string) ([]byte, error)) error {
+// recordReader takes a pb.DayRecord.name, and runs concurrently.
+type recordReader func(ctx context.Context, name string) ([]byte, error)
+
+// checkDayRecords compares each record of days with their seals, and ends at the first error.
+func checkDayRecords(ctx context.Context, days []MovedDay, getRecord recordReader) error {
+	return visitDayRecords(ctx, days, getRecord, func(err error) error { return err })
+}
+
+// copyDayRecords is checkDayRecords that continues after an unreadable record.
+func copyDayRecords(ctx context.Context, days []MovedDay, copyRecord recordReader) error {
+	var skipped skippedRecords
+	return skipped.joinErrors(visitDayRecords(ctx, days, copyRecord, skipped.skipUnreadable))
+}
+
+// visitDayRecords passes each error to handleError, which runs concurrently, and continues if that returns nil.
+func visitDayRecords(ctx context.Context, days []MovedDay, getRecord recordReader, handleError func(error) error) error {
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentRecords)
 	for _, day := range days {
 		checks.Go(func() error {
-			err := archive.CheckRecords(day.Seal, func(last *pb.ArchiveLocation) ([]byte, error) {
+			var stopError error
+			handleDayError := func(err error) error {
+				stopError = handleError(fmt.Errorf("the moved day with date=%s of ledger=%d: %w", swap.FormatDate(day.Seal.Date), day.Ledger, err))
+				return stopError
+			}
+			err := archive.CheckEachRecord(day.Seal, func(last *pb.ArchiveLocation) ([]byte, error) {
 				ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 				defer cancel()
 				if err := ctx.Err(); err != nil {
 					return nil, err
 				}
 				return getRecord(ctx, archive.FormatRecordName(day.Seal, day.Ledger, last.Cursor))
-			})
-			if err != nil {
-				return fmt.Errorf("the moved day with date=%s of ledger=%d: %w", swap.FormatDate(day.Seal.Date), day.Ledger, err)
+			}, handleDayError)
+			if err != nil && stopError == nil {
+				// The day's index is unreadable.
+				return handleDayError(err)
 			}
-			return nil
+			return stopError
 		})
 	}
 	return checks.Wait()
@@ -110,12 +131,12 @@ func AddMovedDays(ctx context.Context, access *cluster.Access, directory string)
 	if err != nil {
 		return err
 	}
-	return checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+	return copyDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
 		record, err := connectToDayStore(access).GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name, AllowsLocalCopy: true})
 		if err != nil {
 			return nil, err
 		}
-		return record.Content, repository.PutDayRecord(ctx, name, record.Content)
+		return record.Content, wrapWriteError(repository.PutDayRecord(ctx, name, record.Content))
 	})
 }
 
@@ -193,7 +214,7 @@ func RepairMovedDays(ctx context.Context, access *cluster.Access) (recordCount i
 	}
 	var storedCount atomic.Int64
 	store := connectToDayStore(access)
-	err = checkDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
+	err = copyDayRecords(ctx, slices.Concat(daysByLedger...), func(ctx context.Context, name string) ([]byte, error) {
 		record, err := store.GetDayRecord(ctx, &pb.GetDayRecordRequest{Name: name})
 		if err == nil {
 			return record.Content, nil
@@ -202,13 +223,13 @@ func RepairMovedDays(ctx context.Context, access *cluster.Access) (recordCount i
 			return nil, err
 		}
 		storedCount.Add(1)
-		return record.Content, backup.StoreDayRecord(ctx, store, record)
+		return record.Content, wrapWriteError(backup.StoreDayRecord(ctx, store, record))
 	})
 	return int(storedCount.Load()), err
 }
 
 // CopyMovedDays copies every moved day in source, which may be another cluster's, to the location of the continuous backup.
-// It changes nothing in source, and may be repeated.
+// It continues after an unreadable record, changes nothing in source, and may be repeated.
 func CopyMovedDays(ctx context.Context, access *cluster.Access, source Source) (recordCount int, err error) {
 	if access.Config.Settings.ArchiveCount == 0 {
 		return 0, errNoArchive
@@ -221,6 +242,7 @@ func CopyMovedDays(ctx context.Context, access *cluster.Access, source Source) (
 	if err != nil {
 		return 0, err
 	}
+	var skipped skippedRecords
 	copies, copyCtx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxConcurrentRecords)
 	for _, name := range names {
@@ -229,10 +251,10 @@ func CopyMovedDays(ctx context.Context, access *cluster.Access, source Source) (
 			defer cancel()
 			content, err := repository.GetDayRecord(ctx, name)
 			if err != nil {
-				return err
+				return skipped.skipUnreadable(cmp.Or(ctx.Err(), err))
 			}
 			return backup.StoreDayRecord(ctx, connectToDayStore(access), &pb.DayRecord{Name: name, Content: content})
 		})
 	}
-	return len(names), copies.Wait()
+	return len(names), skipped.joinErrors(copies.Wait())
 }
