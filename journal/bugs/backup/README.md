@@ -7,6 +7,7 @@
 - [A cut-off log archive gave a backup without confirmed writes](cut-off-archive.md)
 - [Damage elsewhere kept a group from its intact copy](damage-prevents-rebuild.md)
 - [`backup status` on a damaged manifest stopped the backup](damaged-manifest-stops-copies.md)
+- [One damaged day record stopped the copy of all later ones](damaged-record-stops-day-copies.md)
 - [`accept-loss --without` did not wait for a silent log archive](decision-ignores-silent-archive.md)
 - [A location that was deleted during a copy was refused afterwards](deleted-location-is-refused.md)
 - [A repeated `backup enable` reset the retention, or replaced the key](enable-resets-settings.md)
@@ -19,6 +20,8 @@
 - [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
 - [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
 - [The status was 0 although a moved day was damaged](status-misses-moved-day.md)
+- [A default retention could delete the states of a backup with a longer one](unchosen-retention.md)
 - [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
 - [`backup verify` checked an earlier location](verify-in-outdated-directory.md)
+- [`day verify` made the log archive read a moved day 10 to 12 times](verify-rereads-moved-records.md)
 - [A rebuild lost confirmed writes while the group's time stood still](witness-without-index.md)
