@@ -27,7 +27,7 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 			recorded := loadRecording(t, directory)
 			writeFixedTokenKeys(t, directory)
 			running := clustertest.StartInDirectory(t, directory, recorded.getSettings()...)
-			operator := connectWhenAttached(t, running)
+			operator := running.NewOperatorClient()
 			recorded.requireSameAnswers(t, operator)
 			recorded.requireTokenVerdicts(t, operator)
 			recorded.repeatWrites(t, operator)
@@ -46,23 +46,12 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 			// The second start reads entries of both versions.
 			running.Kill()
 			restarted := clustertest.StartInDirectory(t, directory, recorded.getSettings()...)
-			recorded.requireSameAnswers(t, connectWhenAttached(t, restarted))
+			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
 
 			rebuildFromAddedArchive(t, restarted)
-			recorded.requireSameAnswers(t, connectWhenAttached(t, restarted))
+			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
 		})
 	}
-}
-
-// connectWhenAttached waits for the log archive, because ListPayouts is UNAVAILABLE on a detached ledger.
-func connectWhenAttached(t *testing.T, running *clustertest.Cluster) *client.Client {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
-	defer cancel()
-	if err := running.WaitUntilAttached(ctx); err != nil {
-		t.Fatal(err)
-	}
-	return running.NewOperatorClient()
 }
 
 // rebuildFromAddedArchive destroys ledger 1 and the shards, once a new log archive has copied their older snapshots and entries.
