@@ -53,7 +53,7 @@
 - [The gateway's data path](gateway-data-path.md)
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
 - [Which messages have generated encoders](generated-encoders.md)
-- [The group's clock](group-clock.md)
+- [The group's clock](group-clock.md) (known issue)
 - [Growing a running cluster](growth.md) (known issue)
 - [One table of guards](guard-table.md)
 - [History by account](history-by-account.md)

@@ -14,7 +14,7 @@
 - [ConfigureParticipant failed in part, and applied twice on an added ledger](configuration-across-ledgers.md)
 - [The command line called a first write a duplicate](first-write-called-duplicate.md)
 - [A participant's stream stalled on a slow downlink](follow-slow-downlink.md)
-- [Forward-dated debts of one ledger stopped every ledger](forward-dated-debts-stop-every-ledger.md)
+- [Forward-dated debts of one ledger stopped every ledger](forward-dated-debts-stop-every-ledger.md) (known issue)
 - [A gateway's own resend looked like the client's repetition](gateway-resend.md)
 - [An operator's hold overtook its post in a Writer](hold-overtakes-post.md)
 - [A shutdown during an upload had no error code](interrupted-upload.md)
