@@ -175,3 +175,18 @@ func TestShortArchiveIsReportedAndFullMachineGetsNoNode(t *testing.T) {
 	requireErrorContaining(t, dropResult(started.AddNodes(newWaitContext(t), addition)), "its disk is full")
 	requireErrorContaining(t, started.MoveNode(newWaitContext(t), config.BackupArchiveID, spareHost, func(error) {}), "its disk is full")
 }
+
+func TestMachinesWhoseOwnDirectoriesAreFullVoteOnAChange(t *testing.T) {
+	t.Parallel()
+	if delegateToMountNamespace(t) {
+		return
+	}
+	started := clustertest.NewDeployment(t)
+	second := mountSmallDisk(t, started.GetMachinePath(started.GetHost("2"), "etc"))
+	third := mountSmallDisk(t, started.GetMachinePath(started.GetHost("3"), "etc"))
+	requireNoError(t, started.Start(newWaitContext(t), "1 2 3", "1", "4", []string{"finder_count=0", "ledger_count=1"}))
+	connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
+	second.setFreeBytes(t, 0)
+	third.setFreeBytes(t, 0)
+	requireNoError(t, started.MoveNode(newWaitContext(t), config.BackupArchiveID, started.GetHost("4"), func(error) {}))
+}

@@ -32,6 +32,8 @@ That test also showed that a daemon on the full disk could not store the new clu
 
 **Cost.** Up to 2 GiB of each disk, plus three times a replica's state, take no new debts. Each replica makes two `statfs` calls a second.
 
+A later test showed that a full machine could not store its vote, and so blocked the repair of a dead one. The vote now uses the daemon's reserve file too, at no cost (`TestMachinesWhoseOwnDirectoriesAreFullVoteOnAChange`).
+
 ## Still open
 
 - Replicas that share a disk each count only their own state in the reserve.

@@ -178,7 +178,7 @@ func (d *daemon) saveStateLocked(next *machines.State) error {
 		return fmt.Errorf("version %d of the cluster state does not descend from this machine's version %d: %w",
 			next.GetVersion(), present.GetVersion(), machines.ErrNotDecided)
 	}
-	if err := d.writeState(next); err != nil {
+	if err := d.writeWithReserve(machines.StateFileName, next.ClusterState); err != nil {
 		return err
 	}
 	d.state.Store(next)

@@ -5,12 +5,14 @@ import (
 	"os"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/shortage"
 )
 
-// The reserve file holds space for the cluster state. The daemon acts only on a state that it has stored, so it could
+// The reserve file holds space for the cluster state and the vote. The daemon acts only on a state that it has stored, so it could
 // otherwise never give up the nodes that have filled its disk.
 const (
 	reserveFileName = "reserve"
@@ -27,10 +29,10 @@ func (d *daemon) refillReserve() {
 	}
 }
 
-// writeState takes space from the reserve while the disk is full.
-func (d *daemon) writeState(state *machines.State) error {
+// writeWithReserve takes space from the reserve while the disk is full.
+func (d *daemon) writeWithReserve(fileName string, message proto.Message) error {
 	for {
-		err := machines.WriteMessage(d.getPath(machines.StateFileName), state.ClusterState)
+		err := machines.WriteMessage(d.getPath(fileName), message)
 		info, statErr := os.Stat(d.getPath(reserveFileName))
 		if !errors.Is(err, syscall.ENOSPC) || statErr != nil || info.Size() == 0 ||
 			os.Truncate(d.getPath(reserveFileName), max(info.Size()-reserveStepBytes, 0)) != nil {

@@ -191,7 +191,7 @@ func (d *daemon) VoteOnState(_ context.Context, request *pb.VoteOnStateRequest) 
 		if vote.PromisedBallot = request.Ballot; request.ProposedState != nil {
 			vote.AcceptedBallot, vote.AcceptedState = request.Ballot, request.ProposedState
 		}
-		if err := machines.WriteMessage(d.getPath(voteFileName), vote); err != nil {
+		if err := d.writeWithReserve(voteFileName, vote); err != nil {
 			return nil, err
 		}
 		d.vote = vote
