@@ -284,7 +284,9 @@ type WitnessReport struct {
 	// Set only in the merged report of a query: a majority places the time between steady_time_ns and this much later.
 	SteadyTimeSpanNs int64 `protobuf:"varint,30,opt,name=steady_time_span_ns,json=steadyTimeSpanNs,proto3" json:"steady_time_span_ns,omitempty"`
 	// The node's wall clock. Release 0.5.0 sends 0.
-	WallTimeNs    int64 `protobuf:"varint,31,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
+	WallTimeNs int64 `protobuf:"varint,31,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
+	// Set only in the merged report of a query: the time of each running group that has answered.
+	GroupTimesNs  []int64 `protobuf:"varint,32,rep,packed,name=group_times_ns,json=groupTimesNs,proto3" json:"group_times_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *WitnessReport) GetWallTimeNs() int64 {
 		return x.WallTimeNs
 	}
 	return 0
+}
+
+func (x *WitnessReport) GetGroupTimesNs() []int64 {
+	if x != nil {
+		return x.GroupTimesNs
+	}
+	return nil
 }
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
@@ -2117,8 +2126,10 @@ type MemberReport struct {
 	IsTimeSourcePending bool `protobuf:"varint,92,opt,name=is_time_source_pending,json=isTimeSourcePending,proto3" json:"is_time_source_pending,omitempty"`
 	// Set in an answer by a fenced member that may campaign, and has applied an entry of its term: the time that it has applied.
 	FencedAppliedTimeMs int64 `protobuf:"varint,93,opt,name=fenced_applied_time_ms,json=fencedAppliedTimeMs,proto3" json:"fenced_applied_time_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set in an answer: the sender's clock continues the group's median from its voting record.
+	HasRecordedClock bool `protobuf:"varint,94,opt,name=has_recorded_clock,json=hasRecordedClock,proto3" json:"has_recorded_clock,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -2443,6 +2454,13 @@ func (x *MemberReport) GetFencedAppliedTimeMs() int64 {
 		return x.FencedAppliedTimeMs
 	}
 	return 0
+}
+
+func (x *MemberReport) GetHasRecordedClock() bool {
+	if x != nil {
+		return x.HasRecordedClock
+	}
+	return false
 }
 
 // Candidacy says how well a replica would serve as the leader, or a finder as the active one.
@@ -3288,7 +3306,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xc4\x06\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xea\x06\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -3309,7 +3327,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0freplaced_commit\x18\x19 \x01(\v2\x17.cervane.v1.SavedCommitR\x0ereplacedCommit\x12-\n" +
 	"\x13steady_time_span_ns\x18\x1e \x01(\x03R\x10steadyTimeSpanNs\x12 \n" +
 	"\fwall_time_ns\x18\x1f \x01(\x03R\n" +
-	"wallTimeNs\"}\n" +
+	"wallTimeNs\x12$\n" +
+	"\x0egroup_times_ns\x18  \x03(\x03R\fgroupTimesNs\"}\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
@@ -3453,7 +3472,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xb5\x0e\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xe3\x0e\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3500,7 +3519,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
 	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacy\x123\n" +
 	"\x16is_time_source_pending\x18\\ \x01(\bR\x13isTimeSourcePending\x123\n" +
-	"\x16fenced_applied_time_ms\x18] \x01(\x03R\x13fencedAppliedTimeMsB\x11\n" +
+	"\x16fenced_applied_time_ms\x18] \x01(\x03R\x13fencedAppliedTimeMs\x12,\n" +
+	"\x12has_recorded_clock\x18^ \x01(\bR\x10hasRecordedClockB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-J\x04\b[\x10\\\"\xbd\x02\n" +
 	"\tCandidacy\x12\x1f\n" +
