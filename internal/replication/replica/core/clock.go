@@ -68,25 +68,52 @@ func (c *Core) initializeClock() {
 }
 
 // chooseStartTime returns the members' median, moved only as far as a majority outside the group proves it wrong. The
-// running groups move it in both directions, because cycles need all to agree. The machines' clocks move it only if no voting
-// record confirms it, and only back, because a lead cannot be undone. A time far behind the log yields to any other.
-// See journal/decisions/group-clock.md.
+// running groups move it in both directions, because cycles need all to agree. The machines' clocks move it only if no
+// member's voting record confirms it, and only back, because a lead cannot be undone. A time far behind the log yields to
+// any other. See journal/decisions/group-clock.md.
 func (c *Core) chooseStartTime() time.Duration {
-	median, witnessed := c.getMedianWallTime(), c.loss.witnessedTime
-	if wallTimes := c.appendWallTimes(nil); len(wallTimes)%2 == 0 && c.isBehindLog(median) {
-		// Without a silent replica's clock, the median is the earlier of the two middle ones.
-		median = wallTimes[len(wallTimes)/2]
-	}
+	median, witnessed := c.getStartMedian(), c.loss.witnessedTime
 	clamped := witnessed.clampTime(median, c.now)
-	isRecorded := c.config.SteadyTime != 0 && (c.getSteadyTime()-median).Abs() <= maxEstimateError
 	switch {
 	case !witnessed.isKnown || c.isBehindLog(clamped):
-		return median
-	case witnessed.isGroupTime || c.isBehindLog(median) || clamped < median && !isRecorded:
+		return c.continueLog(median)
+	case witnessed.isGroupTime:
 		return clamped
+	case c.isBehindLog(median) || clamped < median && !c.isRecorded(median):
+		return c.continueLog(clamped)
 	default:
-		return median
+		return c.continueLog(median)
 	}
+}
+
+// getStartMedian returns the members' median. Without a silent member's clock there are two middle ones. It takes the
+// earlier, unless the log refutes that, or only the later has a voting record.
+func (c *Core) getStartMedian() time.Duration {
+	wallTimes := c.appendWallTimes(nil)
+	earlier, later := wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]
+	if c.isBehindLog(earlier) || c.isRecorded(later) && !c.isRecorded(earlier) {
+		return later
+	}
+	return earlier
+}
+
+// isRecorded reports whether the voting record of any member confirms wallTime. The result is the same on each member.
+func (c *Core) isRecorded(wallTime time.Duration) bool {
+	return c.config.SteadyTime != 0 && (c.getSteadyTime()-wallTime).Abs() <= maxEstimateError || c.selectPeers(func(other *peer) bool {
+		return other.answer.GetHasRecordedClock() && (c.now.Monotonic+other.wallOffset-wallTime).Abs() <= maxEstimateError
+	}) != 0
+}
+
+// continueLog returns the first of startTime and the running groups' times, in ascending order, at which the group's time
+// would not stand still. Wall clocks are behind the log after a backward correction, which a running group is still
+// following. It returns startTime if there is none.
+func (c *Core) continueLog(startTime time.Duration) time.Duration {
+	for _, offset := range slices.Concat([]time.Duration{startTime - c.now.Monotonic}, c.loss.witnessedTime.groupOffsets) {
+		if candidate := c.now.Monotonic + offset; c.measureLagBehindLogMS(candidate) <= maxEstimateError.Milliseconds() {
+			return candidate
+		}
+	}
+	return startTime
 }
 
 // needsAnotherClock reports whether a start must wait for a silent member's clock, because no peer has a steady clock
@@ -109,7 +136,11 @@ func (c *Core) hasSteadyPeer() bool {
 }
 
 func (c *Core) isBehindLog(wallTime time.Duration) bool {
-	return c.convertToGroupTimeMS(wallTime) < c.getLoggedTimeMS()-maxLagBehindLog.Milliseconds()
+	return c.measureLagBehindLogMS(wallTime) > maxLagBehindLog.Milliseconds()
+}
+
+func (c *Core) measureLagBehindLogMS(wallTime time.Duration) int64 {
+	return c.getLoggedTimeMS() - c.convertToGroupTimeMS(wallTime)
 }
 
 // GetMedianTime returns the group's clock without its skew and drift, or 0 before the member's first survey has ended.

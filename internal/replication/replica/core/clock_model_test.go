@@ -17,7 +17,7 @@ const (
 	modelTolerance = maxEstimateError + time.Second
 )
 
-// clockModel runs groups of three real replicas on machines with wall clocks. Each machine also has a gateway.
+// clockModel runs groups of real replicas on machines with wall clocks. Each machine also has a gateway.
 type clockModel struct {
 	t      *testing.T
 	random *rand.Rand
@@ -27,16 +27,22 @@ type clockModel struct {
 	wallErrors  []time.Duration
 	// gatewayClocks has nil for a gateway that is down.
 	gatewayClocks []*SteadyClock
+	// delaysReports lets the members of a group end their surveys in any order.
+	delaysReports bool
 }
 
-func newClockModel(t *testing.T, seed uint64) *clockModel {
+func newClockModel(t *testing.T, seed uint64, memberCount int) *clockModel {
 	m := &clockModel{t: t, random: rand.New(rand.NewPCG(seed, 0))}
-	hostCount := 3 + m.random.IntN(5)
+	hostCount := max(3+m.random.IntN(5), memberCount)
 	m.wallErrors, m.gatewayClocks = make([]time.Duration, hostCount), make([]*SteadyClock, hostCount)
-	for range 3 + m.random.IntN(2) {
-		g := startGroup(t, Config{MaxVersion: machine.VersionTermIDs})
+	for index := range 3 + m.random.IntN(2) {
+		g := startGroup(t, Config{MemberCount: memberCount, MaxVersion: machine.VersionTermIDs})
 		g.config.HasWitnesses = true
-		m.groups, m.hostIndexes = append(m.groups, g), append(m.hostIndexes, m.random.Perm(hostCount)[:3])
+		m.groups, m.hostIndexes = append(m.groups, g), append(m.hostIndexes, m.random.Perm(hostCount)[:memberCount])
+		if memberCount == 1 {
+			// The running groups are a majority only on two machines.
+			m.hostIndexes[index][0] = index % hostCount
+		}
 	}
 	for host := range hostCount {
 		m.startGateway(host)
@@ -53,9 +59,11 @@ func (m *clockModel) readClocks(host int) Instant {
 func (m *clockModel) setWallError(host int, wallError time.Duration) {
 	m.wallErrors[host] = wallError
 	for index, g := range m.groups {
+		var wallErrors [5]time.Duration
 		for member, memberHost := range m.hostIndexes[index] {
-			g.wallErrors[member] = m.wallErrors[memberHost]
+			wallErrors[member] = m.wallErrors[memberHost]
 		}
+		g.wallErrors, g.extraWallErrors = [3]time.Duration(wallErrors[:3]), [2]time.Duration(wallErrors[3:])
 	}
 }
 
@@ -65,17 +73,28 @@ func (m *clockModel) stepEveryClock(step time.Duration) {
 	}
 }
 
+// isMinority reports whether selectedHosts are a minority of the cluster and of each group.
+func (m *clockModel) isMinority(selectedHosts []int) bool {
+	return 2*len(selectedHosts) < len(m.wallErrors) && !slices.ContainsFunc(m.hostIndexes, func(hosts []int) bool {
+		others := slices.DeleteFunc(slices.Clone(hosts), func(host int) bool { return slices.Contains(selectedHosts, host) })
+		return 2*len(others) < len(hosts)
+	})
+}
+
+// drawMinority returns machines to which isMinority allows no addition.
+func (m *clockModel) drawMinority() (hosts []int) {
+	for _, host := range m.random.Perm(len(m.wallErrors)) {
+		if extended := append(slices.Clone(hosts), host); m.isMinority(extended) {
+			hosts = extended
+		}
+	}
+	return hosts
+}
+
 // breakMinority adds errors of up to limit to clocks that are a minority of the cluster and of each group.
 func (m *clockModel) breakMinority(limit time.Duration) {
-	var wrongHosts []int
-	for _, host := range m.random.Perm(len(m.wallErrors)) {
-		sharesGroup := slices.ContainsFunc(m.hostIndexes, func(hosts []int) bool {
-			return slices.Contains(hosts, host) && slices.ContainsFunc(hosts, func(other int) bool { return slices.Contains(wrongHosts, other) })
-		})
-		if !sharesGroup && 2*(len(wrongHosts)+1) < len(m.wallErrors) {
-			wrongHosts = append(wrongHosts, host)
-			m.setWallError(host, m.wallErrors[host]+time.Duration(m.random.Int64N(int64(2*limit)))-limit)
-		}
+	for _, host := range m.drawMinority() {
+		m.setWallError(host, m.wallErrors[host]+time.Duration(m.random.Int64N(int64(2*limit)))-limit)
 	}
 }
 
@@ -130,7 +149,7 @@ func (m *clockModel) runFor(duration time.Duration, lossProbability float64) {
 				if replica.isPaused {
 					continue
 				}
-				if replica.core.loss.isWitnessReportPending {
+				if replica.core.loss.isWitnessReportPending && (!m.delaysReports || m.random.IntN(3) == 0) {
 					report := &pb.WitnessReport{}
 					SetWitnessedTime(report, m.listReadings(index, lossProbability), len(m.wallErrors))
 					replica.core.ReceiveWitnessReport(now, report)
@@ -150,21 +169,26 @@ func (m *clockModel) skipTime(duration time.Duration) {
 	}
 }
 
-// restartEveryProcess starts the processes in a random order after outage.
 func (m *clockModel) restartEveryProcess(outage time.Duration, isRebooted bool) {
+	m.restartGroups(len(m.groups), outage, 0.6, func(int) bool { return isRebooted })
+}
+
+// restartGroups starts the gateways and the first groupCount groups in a random order after outage. It loses up to
+// maxLossProbability of the witnesses' answers. isRebooted gets the index of a machine.
+func (m *clockModel) restartGroups(groupCount int, outage time.Duration, maxLossProbability float64, isRebooted func(int) bool) {
 	var starts []func()
 	for host := range m.gatewayClocks {
 		m.gatewayClocks[host] = nil
 		starts = append(starts, func() { m.startGateway(host) })
 	}
 	m.skipTime(outage)
-	for index, g := range m.groups {
+	for index, g := range m.groups[:groupCount] {
 		for member, replica := range g.members {
 			replica.isPaused = true
-			starts = append(starts, func() { m.startReplica(index, member, isRebooted) })
+			starts = append(starts, func() { m.startReplica(index, member, isRebooted(m.hostIndexes[index][member])) })
 		}
 	}
-	lossProbability := m.random.Float64() * 0.6
+	lossProbability := m.random.Float64() * maxLossProbability
 	for _, index := range m.random.Perm(len(starts)) {
 		starts[index]()
 		m.runFor(time.Duration(m.random.IntN(4))*modelStep, lossProbability)
@@ -174,7 +198,7 @@ func (m *clockModel) restartEveryProcess(outage time.Duration, isRebooted bool) 
 
 // rebootGroup leaves the other groups running.
 func (m *clockModel) rebootGroup(index int) {
-	for member := range 3 {
+	for member := range m.hostIndexes[index] {
 		m.startReplica(index, member, true)
 	}
 	m.runFor(3*time.Second, 0)
@@ -204,15 +228,27 @@ func (m *clockModel) drawDuration(durations ...time.Duration) time.Duration {
 	return durations[m.random.IntN(len(durations))]
 }
 
-func runClockModel(t *testing.T, seedCount uint64, check func(*clockModel)) {
+// expectSlewSince requires groups that agree, and have followed step by no more than the slew since steppedAt.
+func (m *clockModel) expectSlewSince(steppedAt, step time.Duration) {
+	m.t.Helper()
+	slewLimit := (m.groups[0].now - steppedAt) / clockSlewDivisor
+	m.expectErrors(0, min(max(step, -slewLimit), slewLimit))
+}
+
+// seedCounts has the number of seeds for each number of replicas in a group.
+type seedCounts map[int]uint64
+
+func runClockModel(t *testing.T, counts seedCounts, check func(*clockModel)) {
 	t.Parallel()
-	for seed := range seedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { check(newClockModel(t, seed)) })
+	for memberCount, seedCount := range counts {
+		for seed := range seedCount {
+			t.Run(fmt.Sprint("member_count=", memberCount, "/seed=", seed), func(t *testing.T) { check(newClockModel(t, seed, memberCount)) })
+		}
 	}
 }
 
 func TestMinorityOfWrongClocksSetsNoTimeInAnyStartOrder(t *testing.T) {
-	runClockModel(t, 40, func(m *clockModel) {
+	runClockModel(t, seedCounts{1: 20, 3: 40, 5: 8}, func(m *clockModel) {
 		m.breakMinority(m.drawDuration(20*time.Second, time.Minute, 30*time.Minute, wrongClockError))
 		// A wrong machine's steady clocks follow its wall clock meanwhile.
 		m.skipTime(m.drawDuration(0, 10*time.Minute))
@@ -235,7 +271,7 @@ func TestRestartAfterALastingErrorOfOneClockKeepsTheTime(t *testing.T) {
 }
 
 func TestStartDuringACorrectionKeepsTheTimeOfTheCluster(t *testing.T) {
-	runClockModel(t, 30, func(m *clockModel) {
+	runClockModel(t, seedCounts{1: 20, 3: 30, 5: 8}, func(m *clockModel) {
 		step, startedAt := m.drawDuration(-10*time.Minute, -55*time.Second, 55*time.Second, 8*time.Hour), m.groups[0].now
 		m.stepEveryClock(step)
 		m.breakMinority(30 * time.Minute)
@@ -244,14 +280,36 @@ func TestStartDuringACorrectionKeepsTheTimeOfTheCluster(t *testing.T) {
 			m.restartEveryProcess(0, false)
 		}
 		m.rebootGroup(m.random.IntN(len(m.groups)))
-		slewLimit := (m.groups[0].now - startedAt) / clockSlewDivisor
-		m.expectErrors(0, min(max(step, -slewLimit), slewLimit))
+		m.expectSlewSince(startedAt, step)
+	})
+}
+
+func TestRebootOfAMinorityDuringACorrectionKeepsTheRecordedTime(t *testing.T) {
+	runClockModel(t, seedCounts{3: 30, 5: 10}, func(m *clockModel) {
+		step, steppedAt := m.drawDuration(-200*time.Second, -45*time.Second, -20*time.Second, 20*time.Second, time.Hour), m.groups[0].now
+		m.stepEveryClock(step)
+		m.runFor(time.Second, 0)
+		m.delaysReports = true
+		rebootedHosts, outage := m.drawMinority(), m.drawDuration(0, 150*time.Second)
+		m.restartGroups(len(m.groups), outage, 0.6, func(host int) bool { return slices.Contains(rebootedHosts, host) })
+		// A recorded clock does not slew during the outage.
+		m.expectSlewSince(steppedAt+outage, step)
+	})
+}
+
+func TestRebootDuringABackwardCorrectionTakesTheTimeOfOneRunningGroup(t *testing.T) {
+	runClockModel(t, seedCounts{1: 20, 3: 8, 5: 4}, func(m *clockModel) {
+		step, steppedAt := m.drawDuration(-10*time.Minute, -45*time.Second), m.groups[0].now
+		m.stepEveryClock(step)
+		m.runFor(time.Second, 0)
+		m.restartGroups(len(m.groups)-1, 0, 0, func(int) bool { return true })
+		m.expectSlewSince(steppedAt, step)
 	})
 }
 
 // Some groups' machines get the correction a minute before the others'.
 func TestGroupsConvergeBeforeACorrectionEnds(t *testing.T) {
-	runClockModel(t, 4, func(m *clockModel) {
+	runClockModel(t, seedCounts{3: 4}, func(m *clockModel) {
 		const delay = time.Minute
 		step := m.drawDuration(-time.Hour, time.Hour)
 		for _, g := range m.groups[:1+m.random.IntN(len(m.groups)-1)] {

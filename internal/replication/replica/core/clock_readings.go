@@ -62,8 +62,7 @@ func (r ClockReading) getGroup() string { return r.Group }
 
 // findRunningRange returns the range of the running groups' time. It needs two groups, and two of hostCount machines if
 // the cluster has that many, because one of either may be wrong.
-func findRunningRange(readings []ClockReading, hostCount int) (agreed timeRange, isFound bool) {
-	running := slices.DeleteFunc(slices.Clone(readings), func(reading ClockReading) bool { return reading.Group == "" })
+func findRunningRange(running []ClockReading, hostCount int) (agreed timeRange, isFound bool) {
 	groupVotes, hostVotes := collectVotes(running, ClockReading.getGroup), collectVotes(running, ClockReading.getHost)
 	byGroup, hasGroups := findMajorityRange(groupVotes, max(len(groupVotes), 2))
 	byHost, hasHosts := findMajorityRange(hostVotes, max(len(hostVotes), min(hostCount, 2)))
@@ -71,9 +70,14 @@ func findRunningRange(readings []ClockReading, hostCount int) (agreed timeRange,
 }
 
 // SetWitnessedTime sets the clock fields of a merged report to the range of the running groups' time, or else to that of a
-// majority of the cluster's hostCount machines. It sets none if neither has answered.
+// majority of the cluster's hostCount machines. It sets no range if neither has answered. It also lists each running group's time.
 func SetWitnessedTime(report *pb.WitnessReport, readings []ClockReading, hostCount int) {
-	agreed, isFound := findRunningRange(readings, hostCount)
+	running := slices.DeleteFunc(slices.Clone(readings), func(reading ClockReading) bool { return reading.Group == "" })
+	for _, vote := range collectVotes(running, ClockReading.getGroup) {
+		report.GroupTimesNs = append(report.GroupTimesNs, int64(vote.earliest))
+	}
+	slices.Sort(report.GroupTimesNs)
+	agreed, isFound := findRunningRange(running, hostCount)
 	if report.IsGroupTime = isFound; !isFound {
 		agreed, _ = findMajorityRange(collectVotes(readings, ClockReading.getHost), hostCount)
 	}
@@ -85,14 +89,20 @@ type witnessedTime struct {
 	// offsets is the range less the member's monotonic clock.
 	offsets              timeRange
 	isKnown, isGroupTime bool
+	// groupOffsets has the running groups' times less that clock, in ascending order.
+	groupOffsets []time.Duration
 }
 
 func newWitnessedTime(report *pb.WitnessReport, now Instant) witnessedTime {
 	offset := time.Duration(report.GetSteadyTimeNs()) - now.Monotonic
-	return witnessedTime{
+	witnessed := witnessedTime{
 		offsets: timeRange{offset, offset + time.Duration(report.GetSteadyTimeSpanNs())},
 		isKnown: report.GetSteadyTimeNs() != 0, isGroupTime: report.GetIsGroupTime(),
 	}
+	for _, timeNS := range report.GetGroupTimesNs() {
+		witnessed.groupOffsets = append(witnessed.groupOffsets, time.Duration(timeNS)-now.Monotonic)
+	}
+	return witnessed
 }
 
 // clampTime returns the time within the range that is nearest to wallTime.

@@ -193,6 +193,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			CommittedIndex:      c.getCommitBound().Index,
 			SavedCommit:         c.getReportedSavedCommit(),
 			HasInitializedClock: c.isClockInitialized,
+			HasRecordedClock:    c.config.SteadyTime != 0,
 			IsTimeSourcePending: IsTimeSourcePending(c.now.Monotonic-c.config.BootedAt, c.config.IsClockUnsynchronized),
 
 			RecordId:        c.voting.id,

@@ -95,6 +95,8 @@ type testGroup struct {
 	transfersSnapshots bool
 	// wallErrors holds the errors of the first three members' wall clocks.
 	wallErrors [3]time.Duration
+	// extraWallErrors holds those of members 4 and 5.
+	extraWallErrors [2]time.Duration
 	// witnessedTerm is the committed term that runWithWitnesses reports.
 	witnessedTerm uint64
 	// observe sees each message, and returns false to lose it.
@@ -124,7 +126,7 @@ func (g *testGroup) getWallError(m *testMember) time.Duration {
 	if id := m.getID(); id <= uint64(len(g.wallErrors)) {
 		return g.wallErrors[id-1]
 	}
-	return 0
+	return g.extraWallErrors[int(m.getID())-1-len(g.wallErrors)]
 }
 
 // startMember replaces the member's process.
