@@ -270,6 +270,20 @@ func TestRestartAfterALastingErrorOfOneClockKeepsTheTime(t *testing.T) {
 	g.expectTimeError(time.Second)
 }
 
+// The outage is longer than the step, so the log does not refute the rebooted member's wall clock.
+func TestRecordBreaksATieWithARebootedMember(t *testing.T) {
+	const step = -20 * time.Second
+	g := startGroup(t, Config{MemberCount: 5, MaxVersion: machine.VersionTermIDs})
+	g.crashMember(g.members[4])
+	g.runFor(3 * time.Second)
+	g.wallErrors, g.extraWallErrors = [3]time.Duration{step, step, step}, [2]time.Duration{step, step}
+	g.now += time.Minute
+	g.rebootMembers(1, 2)
+	g.restartMembers(3, 4)
+	g.runFor(10 * time.Second)
+	g.expectTimeError(modelTolerance)
+}
+
 func TestStartDuringACorrectionKeepsTheTimeOfTheCluster(t *testing.T) {
 	runClockModel(t, seedCounts{1: 20, 3: 30, 5: 8}, func(m *clockModel) {
 		step, startedAt := m.drawDuration(-10*time.Minute, -55*time.Second, 55*time.Second, 8*time.Hour), m.groups[0].now
