@@ -53,9 +53,15 @@ end. Each of these includes a right clock, so the range contains the right time 
 | Voters | They move the median | Why |
 |---|---|---|
 | The running groups, if there are two, on two machines. The range covers the majority by group and that by machine | In both directions | During a correction no wall clock has their time, and cycles need it |
-| Otherwise the cluster's machines | Back, unless a voting record confirms the median. Forward only from a minute behind the log | A lead cannot be undone, and a record predates a step of the wall clocks |
+| Otherwise the cluster's machines | Back, unless any replica's voting record confirms the median. Forward only from a minute behind the log | A lead cannot be undone, and a record predates a step of the wall clocks |
 
 A result that is a minute behind the log is known to be wrong, and is ignored. A replica with a running peer takes that peer's median instead.
+
+Every input is the same on each replica, because the first to end its survey [decides for all](../bugs/replication/partial-reboot-during-correction.md).
+So the answers say which clocks continue a voting record, and a record also breaks the tie of an even number of clocks.
+
+Wall clocks that are over 2 s behind the log would stop the group's time, however many agree. They yield to the earliest running group that is not behind it,
+even a single one. The running groups' majority does not yield, because a group with a lead must be able to join them.
 
 | Option | Verdict |
 |---|---|
@@ -63,6 +69,7 @@ A result that is a minute behind the log is known to be wrong, and is ignored. A
 | The median of the machines that answer | The first machine to boot is then that median. Not run |
 | Wait for a majority of machines | A start would depend on machines that its group does not need. Not run |
 | One vote for each machine, also while groups run | A ledger that is added on three new machines during a correction would tie with the three old ones. Not run |
+| One voting record against a majority of rebooted replicas | A replica that was down during a correction keeps the old lead, and would move the time forward alone. Not run |
 | No witnesses' clocks | A group that reboots alone during a correction leaves the others. Ignoring the running groups fails 8 of 30 seeds |
 
 ## Groups that have come apart
@@ -75,6 +82,7 @@ Only a group with a majority of corrected wall clocks is awaited, because any ot
 ## Limits
 
 - Two rebooted replicas whose third is silent have no majority if one clock is wrong. They wait if the clocks differ by over 30 s, and otherwise take the earlier one, unless other groups run.
+- A group whose majority reboots during a correction takes its wall clocks' time unless a peer or two other groups run. One group suffices only while those clocks are behind the log.
 - If a majority of the members' clocks is wrong, so is the group's. After a step back, it stands still until they catch up.
 - Drift counts from the group's first entry and is not bounded: 100 ppm is 8.6 s a day.
 - A monotonic clock that stops, as in a suspended virtual machine, leaves the estimates behind for up to a second after it

@@ -1,0 +1,20 @@
+# A partial reboot during a backward correction stopped the ledgers' time
+
+**Found** by an independent test of the fix for [one machine's slow clock](one-machine-sets-start-time.md), which had caused both cases.
+
+**Symptom.** Every clock was corrected back by 200 s, every node stopped for 150 s, and one of three machines rebooted. One ledger continued its
+time, and five stood still, up to 160 s behind it. With `replica_count=1`, a step of 10 minutes and a reboot of two machines, two ledgers stood still beside the running one.
+
+**Cause.** Only a replica's own voting record confirmed the median. A rebooted replica therefore let the machines' wall clocks move it back, and its peers
+followed if it ended its survey first. In the second case, a start ignored a single running group, and kept a time that it knew to be behind its log.
+
+**Fix.** In [the rule](../../decisions/group-clock.md#the-time-at-a-start), any replica's record confirms the median, and wall clocks that are behind the log
+yield to a running group.
+
+**Why the model missed it.** It had only groups of three, and rebooted all machines or one group. With partial reboots it still passed, because it gave every replica its
+witnesses' report at once. With a random delay of those reports, the old rule fails 5 of 40 seeds. It fails all 32 seeds of the second case.
+
+**Cost.** Nothing measurable: a flag in each answer, and no further call or wait. A group whose wall clocks are behind its log now trusts one running group, which may have a wrong lead.
+
+**Tests.** `TestRebootOfAMinorityDuringACorrectionKeepsTheRecordedTime`, `TestRebootDuringABackwardCorrectionTakesTheTimeOfOneRunningGroup` and
+`TestRecordBreaksATieWithARebootedMember`.
