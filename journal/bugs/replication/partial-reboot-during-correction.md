@@ -18,3 +18,9 @@ witnesses' report at once. With a random delay of those reports, the old rule fa
 
 **Tests.** `TestRebootOfAMinorityDuringACorrectionKeepsTheRecordedTime`, `TestRebootDuringABackwardCorrectionTakesTheTimeOfOneRunningGroup` and
 `TestRecordBreaksATieWithARebootedMember`.
+
+## Still open
+
+The model's groups of five showed an older bug, in 3 of 96 seeds with and without this fix. Four rebooted replicas, of which two have clocks up to 30 s slow, start
+without the fifth and take the earlier middle clock. Waiting for the fifth would stop a group whose fifth is dead. The machines' vote could break the tie, but
+was not known in every failing start. No fix was attempted. `TestKnownIssueTwoSlowClocksOfFiveSetNoTimeWhileAMemberIsSilent` shows it.

@@ -45,6 +45,22 @@ func TestKnownIssueRebootWithEveryClockAheadKeepsTheTime(t *testing.T) {
 	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
 }
 
+func TestKnownIssueTwoSlowClocksOfFiveSetNoTimeWhileAMemberIsSilent(t *testing.T) {
+	g := startGroup(t, Config{MemberCount: 5, MaxVersion: machine.VersionTermIDs})
+	g.crashMember(g.members[4])
+	g.runFor(3 * time.Second)
+	g.wallErrors = [3]time.Duration{-20 * time.Second, -20 * time.Second}
+	g.now += time.Minute
+	g.rebootMembers(1, 2, 3, 4)
+	g.runFor(10 * time.Second)
+	leader, _ := g.getRoles()
+	var err error
+	if lag := g.getInstant().Wall - time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond; lag > modelTolerance {
+		err = fmt.Errorf("the group's time is behind by %s", lag)
+	}
+	knownissue.ExpectFailure(t, "is behind by", err)
+}
+
 func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {
 	g, leader, followers := startGroupWithSlowFollower(t, 2.0/5)
 	g.transfersSnapshots = true
