@@ -12,6 +12,6 @@
 - [A start time skipped events while the group's time ran fast](start-skips-events-of-a-fast-clock.md) (known issue)
 - [A start time skipped expired events after `history_retention` was raised](start-skips-expired-events.md) (known issue)
 - [A start time skipped its first events](start-time-skips-first-events.md)
-- [A start time within `history_retention` got `CURSOR_EXPIRED`](start-within-retention-refused.md)
+- [A start time within `history_retention` got `CURSOR_EXPIRED`](start-within-retention-refused.md) (known issue)
 - [Python and TypeScript had weaker copies of the Go SDK's rules](thin-sdks.md)
 - [A consumer missed that a delivered event had been undone](undone-started-entry.md)

@@ -37,7 +37,7 @@
 - [One machine's slow clock set every group's time at a start](one-machine-sets-start-time.md)
 - [One slow clock stopped a ledger's time](one-slow-clock.md)
 - [A record above 256 MiB destroyed its ledger](oversized-record.md)
-- [A partial reboot during a backward correction stopped the ledgers' time](partial-reboot-during-correction.md)
+- [A partial reboot during a backward correction stopped the ledgers' time](partial-reboot-during-correction.md) (known issue)
 - [A leader's pause at two moments outlasted itself](paused-leader.md)
 - [A replaced member confirmed a voting record](predecessor-confirms-record.md)
 - [Quarantine destroyed the last good copy](quarantine.md)
