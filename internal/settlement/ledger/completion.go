@@ -45,7 +45,7 @@ func (l *Ledger) checkResumable() *pb.LedgerResult {
 
 // beginCompletion follows each accepted loss, after which an earlier list of waiting legs is incomplete.
 func (l *Ledger) beginCompletion() {
-	l.awaitsCompletion, l.waitingLegs = true, waitingLegs{deferredCancellations: l.waitingLegs.deferredCancellations}
+	l.awaitsCompletion, l.waitingLegs = true, waitingLegs{deferredCancellations: l.waitingLegs.deferredCancellations, deferredPayments: l.waitingLegs.deferredPayments}
 }
 
 func (l *Ledger) endCompletion() {
@@ -165,10 +165,10 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 		l.stopClosePayments(state.BusinessDate)
 	}
 	for target := range l.swaps.ListLegs(state) {
-		if leg := lost.Legs[target.LegIndex]; len(leg.Allocations) == 0 && l.trustsLostLeg(state.FirstTimeoutMS) {
-			l.history.PutID(getInferredPairKey(leg), machine.IDRecord{Digest: uint64(l.completionEndedAtMS)})
-		}
 		l.reserveDebts(target, state.Amount)
+		if target.IsPairLeg && l.trustsLostLeg(state.FirstTimeoutMS) {
+			l.recordInferredLeg(target, lost.Legs[target.LegIndex])
+		}
 		l.changeFunds(target.Payer, accounts.Funds{Reserved: target.GetCash(state)})
 		l.lockLeg(state, target, legTransition{cause: causeCompletion})
 	}

@@ -87,6 +87,15 @@ func getInferredPairKey(leg *pb.Leg) machine.IDKey {
 	return machine.NewIDKey(idInferredPair, leg.Payer, leg.Payee)
 }
 
+// recordInferredLeg follows the reservation of a leg that pays its pair's oldest debts. Each may have had a lost raise.
+func (l *Ledger) recordInferredLeg(target *swaps.Leg, leg *pb.Leg) {
+	l.history.PutID(getInferredPairKey(leg), machine.IDRecord{Digest: uint64(l.completionEndedAtMS)})
+	for index := range l.getParts(target).ListParts() {
+		debt := l.getDebts(target.Payer).GetObligation(index)
+		l.trackDebtPart(leg.Payer, debt.GetID(), target.Payee, debt.GetRecord().GetAmount(), debt.GetAttributes())
+	}
+}
+
 // dropTakenDebts lets leg pay its pair's oldest debts if an inferred leg has taken those that it names. With new debts in their
 // place, the inferred leg's own would be paid a second time.
 func (l *Ledger) dropTakenDebts(leg *pb.Leg) *pb.Leg {

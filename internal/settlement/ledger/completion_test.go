@@ -391,21 +391,42 @@ func TestRepeatedAmendmentsKeepTheirOrderWhileALegOfTheirPairWaits(t *testing.T)
 
 func TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment(t *testing.T) {
 	t.Parallel()
-	// Without the creditor's consent to any write-off, a refused cancellation must not get the debtor a hold.
-	for minAmount, isHeld := range map[int64]bool{40: true, 100: false} {
+	// Without a payment, or the creditor's consent to any write-off, a refused cancellation must not get the debtor a hold.
+	for _, testCase := range []struct {
+		minAmount          int64
+		hasPayment, isHeld bool
+	}{{40, true, true}, {40, false, false}, {100, true, false}} {
 		f := newFundedFixture(t)
-		f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: minAmount})
+		f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: testCase.minAmount})
 		f.acceptLoss(firstTimeoutMS)
+		f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "carol", Payee: "dave", Cash: 1}))
+		payment := &pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: 40}
+		if testCase.hasPayment {
+			f.expectCode(payment, codePaymentsSuspended)
+		}
 		cancellation := &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "x"}
 		f.expectCode(cancellation, codePaymentsSuspended)
+		f.restartLedger()
 		f.requireAccepted(finishCompletion)
-		if debt := f.getObligation("alice", "x"); debt.HeldByDebtor != isHeld {
-			t.Errorf("obligation={%v}, expected held_by_debtor=%t", debt, isHeld)
+		if debt := f.getObligation("alice", "x"); debt.HeldByDebtor != testCase.isHeld {
+			t.Errorf("%+v has obligation={%v}", testCase, debt)
 		}
-		if isHeld {
-			f.requireAccepted(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: minAmount})
+		if testCase.isHeld {
+			f.requireAccepted(payment)
 			f.requireAccepted(cancellation)
 		}
+	}
+}
+
+func TestRaiseIsRepeatedAfterAnInferredLegHasClosedItsDebt(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCompletion(buildLostLegs(buildPairLeg("s", 100)), unrefused, false)
+	f.restartLedger()
+	f.requireAccepted(&pb.AmendCommand{RequestId: "raise", Debtor: "alice", Id: "x", Amount: 150})
+	if debt := f.getObligation("alice", "x.rest"); debt.GetAmount() != 50 {
+		t.Errorf("remainder={%v}, expected amount=50", debt)
 	}
 }
 

@@ -26,21 +26,24 @@ type waitingLegs struct {
 	outgoing, incoming map[string]int64
 	// isListed is false until the operator's search has listed every waiting leg.
 	isListed bool
-	// deferredCancellations has the debts that holdCancelledDebts will hold.
-	deferredCancellations map[debtKey]bool
+	// deferredCancellations and deferredPayments have the debts of such refused writes, for holdCancelledDebts.
+	deferredCancellations, deferredPayments debtSet
 }
 
 type debtKey struct{ debtor, id string }
 
-func (w *waitingLegs) deferCancellation(debtor, id string) {
-	if w.deferredCancellations == nil {
-		w.deferredCancellations = map[debtKey]bool{}
+// debtSet is nil while it is empty.
+type debtSet map[debtKey]bool
+
+func (s *debtSet) addDebt(debtor, id string) {
+	if *s == nil {
+		*s = debtSet{}
 	}
-	w.deferredCancellations[debtKey{strings.Clone(debtor), strings.Clone(id)}] = true
+	(*s)[debtKey{strings.Clone(debtor), strings.Clone(id)}] = true
 }
 
-func (w *waitingLegs) listDeferredCancellations() (keys []*pb.ObligationKey) {
-	for key := range w.deferredCancellations {
+func (s debtSet) listKeys() (keys []*pb.ObligationKey) {
+	for key := range s {
 		keys = append(keys, &pb.ObligationKey{Debtor: key.debtor, Id: key.id})
 	}
 	slices.SortFunc(keys, func(left, right *pb.ObligationKey) int {
@@ -55,17 +58,18 @@ func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
 	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
 		return nil
 	}
-	l.waitingLegs.deferCancellation(debtor, id)
+	l.waitingLegs.deferredCancellations.addDebt(debtor, id)
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs", l.config.ID)
 }
 
 // holdCancelledDebts ends a completion. Otherwise a cycle or a close could pay a debt before its cancellation is repeated.
 func (l *Ledger) holdCancelledDebts() {
-	for _, key := range l.waitingLegs.listDeferredCancellations() {
+	for _, key := range l.waitingLegs.deferredCancellations.listKeys() {
 		for _, part := range l.listChangeableParts(key.Debtor, key.Id) {
-			// A creditor that has confirmed the whole amount has consented to no write-off.
-			if !part.GetRecord().HasFlag(debts.FlagHeldByDebtor) && getConfirmation(part).GetMinAmount() < part.GetRecord().GetAmount() {
+			// A confirmed debt's cancellation can succeed only after its payment, and with the creditor's consent to a write-off.
+			awaitsPayment := l.waitingLegs.deferredPayments[debtKey{key.Debtor, key.Id}] && getConfirmation(part).GetMinAmount() < part.GetRecord().GetAmount()
+			if !part.GetRecord().HasFlag(debts.FlagHeldByDebtor) && (awaitsPayment || l.checkDebtorHold(part) == nil) {
 				l.changeObligation(part, debts.Change{
 					Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, Operator: completionOperator, SetFlags: debts.FlagHeldByDebtor,
 				})
@@ -80,7 +84,10 @@ func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 		w.cash, w.outgoing, w.incoming = map[waitingPair]int64{}, map[string]int64{}, map[string]int64{}
 	}
 	for _, key := range list.GetDeferredCancellations() {
-		w.deferCancellation(key.Debtor, key.Id)
+		w.deferredCancellations.addDebt(key.Debtor, key.Id)
+	}
+	for _, key := range list.GetDeferredPayments() {
+		w.deferredPayments.addDebt(key.Debtor, key.Id)
 	}
 	if list.GetIsFirst() {
 		maps.DeleteFunc(w.cash, func(pair waitingPair, _ int64) bool { return pair.payee != "" })
@@ -98,10 +105,12 @@ func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 
 // buildMessage returns the argument of addPairs that rebuilds w.
 func (w *waitingLegs) buildMessage() *pb.WaitingLegs {
-	if w.cash == nil && !w.isListed && w.deferredCancellations == nil {
+	if w.cash == nil && !w.isListed && w.deferredCancellations == nil && w.deferredPayments == nil {
 		return nil
 	}
-	list := &pb.WaitingLegs{IsFirst: true, IsLast: w.isListed, DeferredCancellations: w.listDeferredCancellations()}
+	list := &pb.WaitingLegs{
+		IsFirst: true, IsLast: w.isListed, DeferredCancellations: w.deferredCancellations.listKeys(), DeferredPayments: w.deferredPayments.listKeys(),
+	}
 	for pair, cash := range w.cash {
 		list.Pairs = append(list.Pairs, &pb.WaitingLegs_Pair{Payer: pair.payer, Payee: pair.payee, Cash: cash})
 	}

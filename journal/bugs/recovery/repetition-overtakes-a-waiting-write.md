@@ -21,7 +21,7 @@ The rounds at first made `accept-loss` take over 400 s instead of 40 s with 8 cy
 A test of the holds found three more orders. A deferred reduction applied after its later raise, or after a cycle had paid the old amount. The cancellation of a confirmed debt got a stored `CONFIRMED`, because its payment was deferred.
 
 Reductions are no longer deferred. A repeated one is never below what its debt had paid, and the completion raises a named debt that a new one has left too small. A confirmed debt's cancellation is deferred too, and the debt is held
-if its creditor has consented to any write-off. So during a recovery, a debtor can get a hold on such a debt before it has paid the confirmed part. A new reduction can keep an inferred leg waiting until it is undone.
+if its creditor has consented to a write-off and a payment of it was deferred. A further test showed that without the second condition, any refused cancellation left a hold. A debtor that never repeats its payment still keeps one. A new reduction can keep an inferred leg waiting until it is undone.
 `TestRepeatedAmendmentsKeepTheirOrderWhileALegOfTheirPairWaits`, `TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment`.
 
 Every one of these faults comes from deferring some repeated writes and applying others. A queue in the ledger that applies the deferred ones in order at the end of the completion would remove the class, and was not built.

@@ -11,4 +11,6 @@ A first version decided that in the command, for any paid debt. An independent t
 
 **Cost.** One look-up for each completed leg. The two legs have then exchanged their debts, and the report lists only the first as inferred.
 
-**Test.** `TestSubmissionOpensNoDebtInPlaceOfThoseThatAnInferredLegHasPaid`.
+**A lost raise.** A later test showed that an inferred leg closed a debt without the record that lets its repeated raise open a remainder, so the raise was lost. Those debts now get that record too, at one used ID each.
+
+**Tests.** `TestRaiseIsRepeatedAfterAnInferredLegHasClosedItsDebt`, `TestSubmissionOpensNoDebtInPlaceOfThoseThatAnInferredLegHasPaid`.
