@@ -65,7 +65,7 @@ func (f *cycleFacts) deriveStatus() (pb.CycleStatus, pb.RefusalReason) {
 		return pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED, noRefusal
 	case marker != noRefusal && !mayHaveClaim:
 		return pb.CycleStatus_CYCLE_STATUS_REFUSED, marker
-	case claimedCount > 0 && last.countLegs(pb.LegState_LEG_STATE_REFUNDED) > 0 && !f.hasOpenLeg:
+	case claimedCount > 0 && last.countLegs(pb.LegState_LEG_STATE_REFUNDED) > 0 && !f.hasOpenLeg && !f.awaitsCompletion():
 		return pb.CycleStatus_CYCLE_STATUS_PARTIAL, noRefusal
 	case isDecidable && candidate == nil:
 		return pb.CycleStatus_CYCLE_STATUS_REFUSED, ReasonAbandoned

@@ -35,6 +35,11 @@ func (f *cycleFacts) findLostLedgers() (lost []uint32) {
 	return lost
 }
 
+// awaitsCompletion reports whether a ledger may yet claim a leg that it has refunded since an accepted loss.
+func (f *cycleFacts) awaitsCompletion() bool {
+	return slices.ContainsFunc(f.lostLedgers, func(ledger uint32) bool { return f.views[ledger].LossAcceptedBeforeMS == UnknownLossTimeMS })
+}
+
 // mayHaveClaim reports whether a leg is claimed, or may be despite a marker or an unlocked leg on one of lostLedgers.
 func (f *cycleFacts) mayHaveClaim(claimedCount int) bool {
 	if claimedCount > 0 || len(f.lostLedgers) == 0 {

@@ -34,3 +34,23 @@ func TestMarkerOfALostLedgerProvesNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestRefundOfALedgerThatAwaitsItsCompletionIsNotFinal(t *testing.T) {
+	const firstTimeoutMS = 5_000_000
+	terms := &pb.SwapTerms{Ledgers: []uint32{2, 1}, FirstTimeoutMs: firstTimeoutMS, RefundGuard: true}
+	buildRecord := func(legIndex uint32, state pb.LegState) *pb.SubmissionRecord {
+		leg := &pb.LegRecord{Leg: &pb.Leg{Ledger: terms.Ledgers[legIndex]}, Status: &pb.LegStatus{LegIndex: legIndex, State: state}}
+		return &pb.SubmissionRecord{Swaps: []*pb.SwapRecord{{Terms: terms, Legs: []*pb.LegRecord{leg}}}}
+	}
+	for lossMS, expected := range map[int64]pb.CycleStatus{
+		swap.UnknownLossTimeMS: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, firstTimeoutMS: pb.CycleStatus_CYCLE_STATUS_PARTIAL,
+	} {
+		cycle := swap.DeriveCycle("s", map[uint32]swap.LedgerView{
+			1: {TimeMS: firstTimeoutMS, LossAcceptedBeforeMS: lossMS, Record: buildRecord(1, pb.LegRefunded)},
+			2: {TimeMS: firstTimeoutMS, Record: buildRecord(0, pb.LegClaimed)},
+		})
+		if cycle.Status != expected {
+			t.Errorf("loss_ms=%d gave status=%s, expected %s", lossMS, cycle.Status, expected)
+		}
+	}
+}
