@@ -418,6 +418,22 @@ func TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment(t *testing.T) {
 	}
 }
 
+func TestHoldOfAConfirmedDebtAwaitsAPaymentThatPrecedesTheListOfLegs(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: 40})
+	f.acceptLoss(firstTimeoutMS)
+	for _, expected := range []pb.ErrorCode{codePaymentsSuspended, codeSuccess} {
+		f.expectCode(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: 40}, expected)
+		f.expectCode(&pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "x", Held: true}, expected)
+		f.restartLedger()
+		f.requireAccepted(finishCompletion)
+		if debt := f.getObligation("alice", "x"); !debt.HeldByDebtor {
+			t.Errorf("obligation={%v}, expected a held one", debt)
+		}
+	}
+}
+
 func TestRaiseIsRepeatedAfterAnInferredLegHasClosedItsDebt(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

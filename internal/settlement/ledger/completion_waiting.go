@@ -60,7 +60,16 @@ func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
 	}
 	l.waitingLegs.deferredCancellations.addDebt(debtor, id)
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-		"ledger=%d has lost data, and cancels no debt until an operator has completed its lost legs", l.config.ID)
+		"ledger=%d has lost data, and cancels no debt and holds no confirmed one until an operator has completed its lost legs", l.config.ID)
+}
+
+// recordDeferredPayment returns result, which is that of command.
+func (l *Ledger) recordDeferredPayment(command *pb.PayObligationCommand, result *pb.LedgerResult) *pb.LedgerResult {
+	if l.awaitsCompletion && l.version >= machine.VersionWaitingLegs && result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED &&
+		len(l.listChangeableParts(command.Debtor, command.Id)) > 0 {
+		l.waitingLegs.deferredPayments.addDebt(command.Debtor, command.Id)
+	}
+	return result
 }
 
 // holdCancelledDebts ends a completion. Otherwise a cycle or a close could pay a debt before its cancellation is repeated.

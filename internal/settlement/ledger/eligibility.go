@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -36,7 +38,8 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 	for _, part := range parts {
 		if change.SetFlags == debts.FlagHeldByDebtor && !part.GetRecord().HasFlag(flag) {
 			if rejection := l.checkDebtorHold(part); rejection != nil {
-				return rejection
+				// A deferred payment may yet pay the confirmed part.
+				return cmp.Or(l.checkCancellationAwaited(command.Debtor, command.Id), rejection)
 			}
 		}
 	}

@@ -314,7 +314,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_CancelObligation:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.cancelObligation(kind.CancelObligation) })
 	case *pb.LedgerCommand_PayObligation:
-		return l.applyOnce(command, func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) })
+		return l.recordDeferredPayment(kind.PayObligation, l.applyOnce(command, func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) }))
 	case *pb.LedgerCommand_HoldObligation:
 		return l.applyOnce(command, func() *pb.LedgerResult { return l.changeHold(command) })
 	case *pb.LedgerCommand_ConfirmObligation:

@@ -27,9 +27,6 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	freeAmount := target.GetFreeAmount()
 	amount := cmp.Or(command.Amount, freeAmount)
 	if rejection := l.admitFundingOfDebt(target, amount); rejection != nil {
-		if l.awaitsCompletion {
-			l.waitingLegs.deferredPayments.addDebt(command.Debtor, command.Id)
-		}
 		return rejection
 	}
 	switch {

@@ -24,6 +24,9 @@ Reductions are no longer deferred. A repeated one is never below what its debt h
 if its creditor has consented to a write-off and a payment of it was deferred. A further test showed that without the second condition, any refused cancellation left a hold. A debtor that never repeats its payment still keeps one. A new reduction can keep an inferred leg waiting until it is undone.
 `TestRepeatedAmendmentsKeepTheirOrderWhileALegOfTheirPairWaits`, `TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment`.
 
+The same test then showed a debtor's hold of such a debt with a stored `CONFIRMED`, and a payment that was refused before the legs were listed and so not recorded. The hold now waits like a cancellation,
+and every refused payment is recorded (`TestHoldOfAConfirmedDebtAwaitsAPaymentThatPrecedesTheListOfLegs`).
+
 Every one of these faults comes from deferring some repeated writes and applying others. A queue in the ledger that applies the deferred ones in order at the end of the completion would remove the class, and was not built.
 
 ## A withdrawal's confirmation
