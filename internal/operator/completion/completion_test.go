@@ -457,17 +457,31 @@ func TestGuessIsFoundBehindManyDebtsThatLeadNowhere(t *testing.T) {
 	}
 }
 
-func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
+// loseLegWithSeveralDebts returns the submission of a client's cycle that ledger 1 and its shard have lost.
+func (f *fixture) loseLegWithSeveralDebts() *pb.CycleSubmission {
 	f.depositFunds(1, "alice", amount)
 	f.depositFunds(2, "bob", amount)
 	f.postRing("other", []uint32{1, 2}, "alice", "bob")
 	submission := f.postRing("split", []uint32{1, 2}, "alice", "bob")
 	submission.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "split", Amount: 1}, {ObligationId: "other", Amount: amount - 1}}
 	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(submission) })
-	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); err == nil {
-		t.Fatal("the completion has ended without the submission")
+	return submission
+}
+
+func TestKnownIssueClientsLegWithSeveralDebtsIsCompletedWithoutItsShard(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.loseLegWithSeveralDebts()
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	knownissue.ExpectFailure(t, "lost legs lack funds or debts", err)
+}
+
+func TestClientsLegWithSeveralDebtsIsCompletedFromItsSubmission(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	submission := f.loseLegWithSeveralDebts()
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); !strings.Contains(fmt.Sprint(err), "lost legs lack funds or debts") {
+		t.Fatalf("err=%v without the submission, expected a waiting leg", err)
 	}
 	runWithSubmission := func(message *pb.CycleSubmission) error {
 		path := filepath.Join(t.TempDir(), "submission.json")

@@ -393,13 +393,18 @@ func TestCancellationOfAConfirmedDebtAwaitsItsDeferredPayment(t *testing.T) {
 	t.Parallel()
 	// Without a payment, or the creditor's consent to any write-off, a refused cancellation must not get the debtor a hold.
 	for _, testCase := range []struct {
-		minAmount          int64
-		hasPayment, isHeld bool
-	}{{40, true, true}, {40, false, false}, {100, true, false}} {
+		minAmount                    int64
+		isListed, hasPayment, isHeld bool
+	}{
+		{40, true, true, true}, {40, true, false, false}, {100, true, true, false},
+		{40, false, true, true}, {40, false, false, false}, {100, false, true, false}, {100, false, false, false},
+	} {
 		f := newFundedFixture(t)
 		f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: testCase.minAmount})
 		f.acceptLoss(firstTimeoutMS)
-		f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "carol", Payee: "dave", Cash: 1}))
+		if testCase.isListed {
+			f.requireAccepted(buildWaitingLegs(&pb.WaitingLegs_Pair{Payer: "carol", Payee: "dave", Cash: 1}))
+		}
 		payment := &pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: 40}
 		if testCase.hasPayment {
 			f.expectCode(payment, codePaymentsSuspended)
