@@ -4503,9 +4503,11 @@ func (x *Network) GetFaultInjection() bool {
 }
 
 type GetClusterStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Waits up to 5 seconds instead of one for each ledger, shard and replica.
+	WaitForSlowGroups bool `protobuf:"varint,1,opt,name=wait_for_slow_groups,json=waitForSlowGroups,proto3" json:"wait_for_slow_groups,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
@@ -4536,6 +4538,13 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *GetClusterStatusRequest) GetWaitForSlowGroups() bool {
+	if x != nil {
+		return x.WaitForSlowGroups
+	}
+	return false
 }
 
 // ReplicaInfo is one member of a group. Only name, address and site are set if it is not reachable.
@@ -6942,8 +6951,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0emin_stagger_ms\x18\x04 \x01(\x03R\fminStaggerMs\x12!\n" +
 	"\frefund_guard\x18\x05 \x01(\bR\vrefundGuard\x12!\n" +
 	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12'\n" +
-	"\x0ffault_injection\x18\a \x01(\bR\x0efaultInjection\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xb2\x03\n" +
+	"\x0ffault_injection\x18\a \x01(\bR\x0efaultInjection\"J\n" +
+	"\x17GetClusterStatusRequest\x12/\n" +
+	"\x14wait_for_slow_groups\x18\x01 \x01(\bR\x11waitForSlowGroups\"\xb2\x03\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
