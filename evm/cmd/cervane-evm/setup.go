@@ -119,7 +119,7 @@ func (s *session) checkVaultUnused(vault *ethereum.Vault) error {
 	if backing, _ := s.api.GetBacking(s.ctx, &pb.GetBackingRequest{Ledger: s.ledger.Ledger}); backing != nil {
 		return nil
 	}
-	status, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+	status, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{WaitForSlowGroups: true})
 	if err != nil || status.Ledgers[s.ledger.Ledger-1].Status.GetPaymentsSuspended() {
 		return err
 	}

@@ -26,6 +26,11 @@ func (*State) DelayConnection(id, peer config.NodeID, connection net.Conn) net.C
 	if roundTrip == 0 || peer.Role == config.RoleAdmin {
 		return connection
 	}
+	return AddRoundTrip(connection, roundTrip)
+}
+
+// AddRoundTrip returns a connection that delays each direction of connection by half of roundTrip.
+func AddRoundTrip(connection net.Conn, roundTrip time.Duration) net.Conn {
 	near, far := net.Pipe()
 	go copyDelayed(connection, far, roundTrip/2)
 	go copyDelayed(far, connection, roundTrip/2)

@@ -114,7 +114,7 @@ func explainDecidedWrite(approval *pb.Approval) error {
 func newThresholdListCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{Use: "thresholds", Short: "Show each ledger's threshold", Args: cobra.NoArgs}
 	command.RunE = connection.withSession(func(s *session) error {
-		cluster, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+		cluster, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{WaitForSlowGroups: true})
 		if err != nil {
 			return err
 		}

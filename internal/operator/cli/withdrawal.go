@@ -90,7 +90,7 @@ func checkAlreadyPaidSupported(s *session, request *pb.WithdrawalRequest) error 
 	if !request.IsAlreadyPaid {
 		return nil
 	}
-	cluster, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+	cluster, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{WaitForSlowGroups: true})
 	if err == nil && !slices.ContainsFunc(cluster.Ledgers, func(info *pb.LedgerInfo) bool {
 		return info.Status.GetLedger() == request.Ledger && info.Status.GetFirstVersion8Cursor() != 0
 	}) {

@@ -155,12 +155,17 @@ func (c *Client) ExportSnapshot(ctx context.Context, writer io.Writer) error {
 
 // GetStatus returns each member's status, by member ID - 1.
 func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
-	return fetchStatuses(ctx, c.members)
+	return c.GetStatusWithin(ctx, memberTimeout)
+}
+
+// GetStatusWithin is GetStatus that reports a member as unreachable only after timeout.
+func (c *Client) GetStatusWithin(ctx context.Context, timeout time.Duration) []*pb.MemberStatus {
+	return fetchStatuses(ctx, c.members, timeout)
 }
 
 // fetchStatuses returns a nil status for a nil element of members.
-func fetchStatuses(ctx context.Context, members []pb.GroupServiceClient) []*pb.MemberStatus {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+func fetchStatuses(ctx context.Context, members []pb.GroupServiceClient, timeout time.Duration) []*pb.MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	statuses := make([]*pb.MemberStatus, len(members))
 	var calls sync.WaitGroup

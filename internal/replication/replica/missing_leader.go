@@ -32,7 +32,7 @@ func (n *Node) diagnoseMissingLeader() {
 			n.missingLeaderCause.Store(nil)
 			continue
 		}
-		n.missingLeaderCause.Store(new(describeMissingLeader(fetchStatuses(n.ctx, replicas))))
+		n.missingLeaderCause.Store(new(describeMissingLeader(fetchStatuses(n.ctx, replicas, memberTimeout))))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
-	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -68,29 +67,22 @@ func (l *Ledger) FetchStatus(ctx context.Context) (*pb.LedgerStatus, error) {
 
 // QueryHistoryStartMS returns the time from which no event has expired, or 0 if the ledger's release does not report it.
 func (l *Ledger) QueryHistoryStartMS(ctx context.Context) (int64, *pb.Error) {
-	result, err := l.ExecuteQuery(ctx, newHistoryStatusQuery(afterAllRevocations))
+	result, err := l.ExecuteQuery(ctx, newHistoryStatusQuery())
 	return result.Status.GetHistoryStartMs(), err
 }
 
-func newHistoryStatusQuery(afterRevocationSequence uint64) *pb.LedgerQuery {
-	query := NewStatusQuery(afterRevocationSequence)
+func newHistoryStatusQuery() *pb.LedgerQuery {
+	query := NewStatusQuery(afterAllRevocations)
 	query.GetStatus().WithHistoryStart = true
 	return query
 }
 
-// probeStatus returns nil if the ledger does not answer within ProbeTimeout.
-func (l *Ledger) probeStatus(ctx context.Context, afterRevocationSequence uint64) *pb.LedgerStatus {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+// ProbeStatus returns nil if the ledger does not answer within timeout. The status has no revocations.
+func (l *Ledger) ProbeStatus(ctx context.Context, timeout time.Duration) *pb.LedgerStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result, _ := l.ExecuteQuery(ctx, newHistoryStatusQuery(afterRevocationSequence))
+	result, _ := l.ExecuteQuery(ctx, newHistoryStatusQuery())
 	return result.Status
-}
-
-// ProbeLedgers returns each ledger's status, or nil for one that does not answer within ProbeTimeout.
-func ProbeLedgers(ctx context.Context, ledgers []*Ledger) []*pb.LedgerStatus {
-	return concurrent.MapItems(ledgers, func(ledger *Ledger) *pb.LedgerStatus {
-		return ledger.probeStatus(ctx, afterAllRevocations)
-	})
 }
 
 func NewAccountsQuery(query *pb.AccountsQuery) *pb.LedgerQuery {

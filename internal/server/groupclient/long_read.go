@@ -60,7 +60,7 @@ func (l *Ledger) runLongRead(ctx context.Context, query pb.Marshaler, result que
 	defer cancelAdmission()
 	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(ctx context.Context) bool {
 		// On a slow link, the probe and the answer wait behind other data.
-		return l.probeStatus(ctx, afterAllRevocations) != nil || time.Since(l.Client.GetReadTime()) < ProbeTimeout
+		return l.ProbeStatus(ctx, ProbeTimeout) != nil || time.Since(l.Client.GetReadTime()) < ProbeTimeout
 	})
 	defer cancel()
 	return l.RunLimitedQuery(admissionCtx, ctx, query, result)

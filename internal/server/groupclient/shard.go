@@ -2,6 +2,7 @@ package groupclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -47,9 +48,9 @@ func newShardStatusQuery() *pb.CoordinatorQuery {
 	return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
 }
 
-// ProbeStatus returns nil if the shard does not answer within ProbeTimeout.
-func (s *Shard) ProbeStatus(ctx context.Context) *pb.CoordinatorStatus {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+// ProbeStatus returns nil if the shard does not answer within timeout.
+func (s *Shard) ProbeStatus(ctx context.Context, timeout time.Duration) *pb.CoordinatorStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	result, _ := s.ExecuteQuery(ctx, newShardStatusQuery())
 	return result.Status

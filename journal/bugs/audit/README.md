@@ -3,7 +3,7 @@
 - [The audit no longer noticed a lost hold or due time](audit-adopts-lost-hold.md)
 - [After a time gap, an audit during a ledger's outage fails as incomplete](audit-after-time-gap.md)
 - [The audit excused the split of a guarded cycle](audit-excuses-guarded-split.md)
-- [Over a slow link to one ledger, the audit fails a healthy cluster](audit-fails-on-slow-link.md) (known issue)
+- [Over a slow link to one ledger, the audit failed a healthy cluster](audit-fails-on-slow-link.md)
 - [After a shard's loss, the audit fails a repeated outcome](audit-fails-repeated-outcome.md)
 - [The audit failed an outcome that a gateway had given in time](audit-fails-timely-outcome.md)
 - [After the upgrade, the audit failed a correct history of release 0.5.0](audit-fails-version-7.md)

@@ -156,7 +156,7 @@ func (f *Follower) waitForShards(ctx context.Context, status *pb.ClusterStatus) 
 		}
 		for isDetached && getShardStatus() == nil && time.Now().Before(deadline) &&
 			sleepFor(ctx, statusRetryInterval) == nil {
-			if next, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{}); err == nil {
+			if next, err := fetchStatus(ctx, f.api, func(group groupID) bool { return int(group.shard) == index+1 }); err == nil {
 				status = next
 			}
 		}
@@ -188,8 +188,14 @@ func (f *Follower) readLastEvents(ctx context.Context, expected []bool) (readabl
 // unreachable timeout passes.
 func (f *Follower) readStatus(ctx context.Context, expected []bool) (*pb.ClusterStatus, error) {
 	deadline := time.Now().Add(f.options.UnreachableTimeout)
+	isNeeded := func(group groupID) bool {
+		if group.shard != 0 {
+			return f.auditor.GetConfig().Detached
+		}
+		return int(group.ledger) <= len(expected) && expected[group.ledger-1]
+	}
 	for {
-		status, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		status, err := fetchStatus(ctx, f.api, isNeeded)
 		if err != nil && (!client.GetError(err).Retryable || time.Now().After(deadline)) {
 			return nil, fmt.Errorf("read the cluster's status: %w", err)
 		}

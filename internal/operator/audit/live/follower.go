@@ -123,7 +123,7 @@ func (f *Follower) startStreams() (err error) {
 // observeUpgrades tells the auditor which entries precede an upgrade. For a ledger without a status, every check applies.
 func (f *Follower) observeUpgrades() {
 	f.auditor.ObserveLedgerCount(len(f.network.Ledgers))
-	cluster, _ := f.api.GetClusterStatus(f.failure, &pb.GetClusterStatusRequest{})
+	cluster, _ := fetchStatus(f.failure, f.api, func(group groupID) bool { return group.ledger != 0 })
 	for _, ledger := range cluster.GetLedgers() {
 		if status := ledger.Status; status.GetCursor() != 0 {
 			f.auditor.ObserveFirstVersion8Cursor(status.Ledger, cmp.Or(status.FirstVersion8Cursor, math.MaxUint64))

@@ -51,7 +51,7 @@ func FindDefaultSinceMS(
 func findRetentionSinceMS(ctx context.Context, api *client.Client, network *pb.Network, nowMS int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, dayListTimeout)
 	defer cancel()
-	cluster, _ := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	cluster, _ := fetchStatus(ctx, api, isAnyGroup)
 	sinceMS := GetEarliestSinceMS(network, nowMS)
 	for _, stream := range (&Follower{api: api, network: network}).listStreams() {
 		if horizonMS, _ := getHorizonMS(cluster, stream); horizonMS > 0 && horizonMS+getLeadMS(network) <= nowMS {
@@ -69,7 +69,7 @@ func CheckOmittedHistory(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, DefaultUnreachableTimeout))
 	defer cancel()
-	cluster, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	cluster, err := fetchStatus(ctx, api, func(group groupID) bool { return !slices.Contains(report.UnreadLedgers, group.ledger) })
 	if err != nil {
 		return fmt.Errorf("get the cluster's status: %w", err)
 	}
@@ -140,19 +140,19 @@ func findTimeBeyondRetention(ctx context.Context, follow followRecords, fromMS, 
 	return oldest.timeMS, err
 }
 
-// groupStream is the stream of a ledger or of a shard. The other number is 0.
+// groupStream is the stream of a ledger or of a shard.
 type groupStream struct {
-	name          string
-	ledger, shard uint32
-	follow        followRecords
+	groupID
+	name   string
+	follow followRecords
 }
 
 func (f *Follower) newLedgerStream(ledger uint32) groupStream {
-	return groupStream{name: fmt.Sprint("ledger=", ledger), ledger: ledger, follow: f.followLedgerRecords(ledger)}
+	return groupStream{name: fmt.Sprint("ledger=", ledger), groupID: groupID{ledger: ledger}, follow: f.followLedgerRecords(ledger)}
 }
 
 func (f *Follower) newShardStream(shard uint32) groupStream {
-	return groupStream{name: fmt.Sprint("shard=", shard), shard: shard, follow: f.followShardRecords(shard)}
+	return groupStream{name: fmt.Sprint("shard=", shard), groupID: groupID{shard: shard}, follow: f.followShardRecords(shard)}
 }
 
 func (f *Follower) listStreams() (streams []groupStream) {
@@ -281,7 +281,7 @@ func (f *Follower) readRetainedHorizonMS(ctx context.Context, stream groupStream
 // It retries, because GetClusterStatus succeeds without the status of a group that answers late.
 func (f *Follower) readHorizonMS(ctx context.Context, stream groupStream) (int64, error) {
 	for {
-		cluster, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		cluster, err := fetchStatus(ctx, f.api, func(group groupID) bool { return group == stream.groupID })
 		if err != nil {
 			return 0, err
 		}

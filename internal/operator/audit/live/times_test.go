@@ -82,7 +82,7 @@ func (s *pausedShardService) GetClusterStatus(context.Context, *pb.GetClusterSta
 func TestHorizonReadWaitsForTheShardStatus(t *testing.T) {
 	service := &pausedShardService{omittedCount: 1}
 	follower := &Follower{api: &client.Client{ClearingServiceClient: service}, network: &pb.Network{RetentionMs: 500}}
-	stream := groupStream{shard: 1, follow: func(_ context.Context, _ uint64, _ bool, handle func(record) error) error {
+	stream := groupStream{groupID: groupID{shard: 1}, follow: func(_ context.Context, _ uint64, _ bool, handle func(record) error) error {
 		return handle(record{timeMS: 1000})
 	}}
 	if horizonMS, err := follower.readRetainedHorizonMS(t.Context(), stream); horizonMS != 100 || err != nil {

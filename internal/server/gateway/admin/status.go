@@ -32,10 +32,11 @@ func (s *Service) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Networ
 
 // GetClusterStatus implements ClearingService. It asks every part at once, and
 // leaves out what a part that does not answer in time would have said.
-func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
-	ledgers := s.groups.ListLedgers()
-	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
-	defer cancel()
+func (s *Service) GetClusterStatus(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	timeout := groupclient.ProbeTimeout
+	if request.WaitForSlowGroups {
+		timeout = groupclient.QueryTimeout
+	}
 	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
 	for _, risk := range placement.ListRisks(s.config.GetCluster()) {
 		status.SiteRisks = append(status.SiteRisks, risk.String())
@@ -45,21 +46,17 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 		status.Machines.Changes = status.Machines.Changes[max(len(status.Machines.Changes)-listedChangeCount, 0):]
 	}
 	var probes sync.WaitGroup
-	for _, ledger := range ledgers {
+	for _, ledger := range s.groups.ListLedgers() {
 		info := &pb.LedgerInfo{Description: s.groups.DescribeLedger(ledger)}
 		status.Ledgers = append(status.Ledgers, info)
-		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleLedger, &ledger.Group) })
+		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleLedger, &ledger.Group, timeout) })
+		probes.Go(func() { info.Status = ledger.ProbeStatus(ctx, timeout) })
 	}
-	probes.Go(func() {
-		for index, ledgerStatus := range groupclient.ProbeLedgers(ctx, ledgers) {
-			status.Ledgers[index].Status = ledgerStatus
-		}
-	})
 	for _, shard := range s.groups.Shards {
 		info := &pb.ShardInfo{Shard: shard.Number}
 		status.Shards = append(status.Shards, info)
-		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleCoordinator, &shard.Group) })
-		probes.Go(func() { info.Status = shard.ProbeStatus(ctx) })
+		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleCoordinator, &shard.Group, timeout) })
+		probes.Go(func() { info.Status = shard.ProbeStatus(ctx, timeout) })
 	}
 	finderStatuses := s.finders.GetStatuses(ctx)
 	for index, node := range s.config.Cluster.ListNodes(config.RoleFinder, 0) {
@@ -79,9 +76,11 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	return status, nil
 }
 
-func (s *Service) describeReplicas(ctx context.Context, role config.Role, target *groupclient.Group) []*pb.ReplicaInfo {
+func (s *Service) describeReplicas(
+	ctx context.Context, role config.Role, target *groupclient.Group, timeout time.Duration,
+) []*pb.ReplicaInfo {
 	nodes := s.config.GetCluster().ListNodes(role, target.Number)
-	members := target.Client.GetStatus(ctx)
+	members := target.Client.GetStatusWithin(ctx, timeout)
 	// A deposed leader that is cut off from its group may still claim the role.
 	var newestTerm uint64
 	for _, member := range members {
