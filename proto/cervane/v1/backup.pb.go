@@ -851,8 +851,10 @@ type BackupClaim struct {
 	KeepsLongerRetention bool `protobuf:"varint,2,opt,name=keeps_longer_retention,json=keepsLongerRetention" json:"keeps_longer_retention,omitempty"`
 	// retention_ns is the present setting for this location, not a default or the setting for another.
 	IsPresentRetention bool `protobuf:"varint,3,opt,name=is_present_retention,json=isPresentRetention" json:"is_present_retention,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The claim of the present setting has recorded it in the location, so a backup without a retention is another one.
+	IsPresentRetentionRecorded bool `protobuf:"varint,4,opt,name=is_present_retention_recorded,json=isPresentRetentionRecorded" json:"is_present_retention_recorded,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *BackupClaim) Reset() {
@@ -902,6 +904,13 @@ func (x *BackupClaim) GetKeepsLongerRetention() bool {
 func (x *BackupClaim) GetIsPresentRetention() bool {
 	if x != nil {
 		return x.IsPresentRetention
+	}
+	return false
+}
+
+func (x *BackupClaim) GetIsPresentRetentionRecorded() bool {
+	if x != nil {
+		return x.IsPresentRetentionRecorded
 	}
 	return false
 }
@@ -1202,11 +1211,12 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\tR\x05keyId\x12-\n" +
-	"\x05claim\x18\x04 \x01(\v2\x17.cervane.v1.BackupClaimR\x05claim\"\x98\x01\n" +
+	"\x05claim\x18\x04 \x01(\v2\x17.cervane.v1.BackupClaimR\x05claim\"\xdb\x01\n" +
 	"\vBackupClaim\x12!\n" +
 	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x124\n" +
 	"\x16keeps_longer_retention\x18\x02 \x01(\bR\x14keepsLongerRetention\x120\n" +
-	"\x14is_present_retention\x18\x03 \x01(\bR\x12isPresentRetention\"?\n" +
+	"\x14is_present_retention\x18\x03 \x01(\bR\x12isPresentRetention\x12A\n" +
+	"\x1dis_present_retention_recorded\x18\x04 \x01(\bR\x1aisPresentRetentionRecorded\"?\n" +
 	"\x16GetBackupStatusRequest\x12%\n" +
 	"\x0echecks_objects\x18\x01 \x01(\bR\rchecksObjects\"d\n" +
 	"\fBackupStatus\x12\x1a\n" +
