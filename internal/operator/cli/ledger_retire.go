@@ -14,8 +14,8 @@ func newLedgerRetireCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire LEDGER",
 		Short: "Close an empty ledger to debts, deposits and cycles for good",
-		Long: `The command is refused while the ledger has a balance, an open debt or an escrow.
-"account list" and "obligation list --state open" show them.
+		Long: `The command is refused while the ledger has a balance, or an open debt, trade, withdrawal or escrow.
+"account list" shows the balances, and "obligation list --state open" the debts.
 
 The ledger's nodes keep running, and serve its history, statements and audit.`,
 		Args: cobra.ExactArgs(1),

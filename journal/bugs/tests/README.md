@@ -1,6 +1,7 @@
 # bugs/tests
 
 - [Fault tests missed their time bounds on an overloaded machine](bounds-without-cpu-time.md) (known issue)
+- [The manual of 0.5.0 contradicted itself](contradictions-of-0.5.0.md)
 - [An idle shard in the fixture of an awaited host](idle-shard-in-the-awaited-host-fixture.md)
 - [Late outcomes that were a cancelled poll](late-outcomes-of-a-cancelled-poll.md)
 - [The manual contradicted itself](manual-contradictions.md)
