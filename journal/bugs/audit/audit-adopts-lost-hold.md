@@ -6,4 +6,6 @@
 
 **Fix.** Only a post, an amendment (the due time) and a hold or release (the hold) change them, as before.
 
+**Cost** (from the code, not measured). None is expected, because the audit reads the same events.
+
 **Tests.** `TestAmendmentDoesNotReleaseAHold`, `TestReleaseDoesNotAdvanceTheDueTime`.

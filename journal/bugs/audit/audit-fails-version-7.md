@@ -6,4 +6,6 @@
 
 **Fix.** A ledger's status names its first entry of version 8, and the three checks start there. An audit that runs across `finish-upgrade` leaves them out until its next start.
 
+**Cost** (from the code, not measured). Entries of version 7 go without the three checks.
+
 **Test.** `TestEntriesOfVersion7NeedNoMissedDeadline`.

@@ -8,4 +8,6 @@
 
 **Fix.** From `VersionProviderLimitEvents` on, the event has `is_provider_limit_set`, in a free bit of the journal's record. Earlier events keep the weaker check.
 
+**Cost** (from the code, not measured). A rule of version 8, and one bit that was free.
+
 **Tests.** `TestProviderStaysWithinItsLimit`, `TestAuditFollowsAProviderLimitThatIsSetAgain`.

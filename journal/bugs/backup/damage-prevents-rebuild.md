@@ -8,4 +8,6 @@
 
 **Fix.** The reader continues at the next valid frame, and the hash chain shows whether it has skipped a record of its own. It takes a corrupt header from memory, and reports the damage. A corrupt replica is quarantined if the archive's copy is at least as late as its log.
 
+**Cost** (from the code, not measured). A search for the next frame, only in a damaged file.
+
 **Tests.** `TestDamagedRecordFailsOnlyTheCopyOfItsGroup`, `TestDamagedHeaderFailsNoCopy`, `TestCorruptLastReplicaIsQuarantinedOnlyIfTheArchiveHasItsLog`.

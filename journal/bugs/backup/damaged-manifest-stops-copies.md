@@ -9,4 +9,6 @@
 **Fix.** The repair lists only the chunks, so the next copy replaces the manifest. A copier that starts with a damaged manifest begins a new one.
 It reports the damage and prunes nothing, because that manifest's chunks are unknown.
 
+**Cost** (from the code, not measured). Nothing is pruned while a manifest is damaged, so the location grows.
+
 **Tests.** `TestStatusReportsADamagedManifestAndHasItReplaced`, `TestNewCopierContinuesAfterADamagedManifest`.

@@ -8,4 +8,6 @@
 
 **Fix.** The copy then has the archives that answer within 5 s, in a manifest without a cut.
 
+**Cost** (from the code, not measured). Each copy waits 5 s for an archive that is down.
+
 **Tests.** `TestArchiveThatIsDownEndsTheCutsButNotTheCopies`.

@@ -8,4 +8,6 @@
 
 **Fix.** An added group may be absent from a position if its first entries reached the archive before it had applied any. Absence alone would not do, because a group can run detached from its start.
 
+**Cost** (from the code, not measured). None is expected, because only the choice of a restore's position changes.
+
 **Tests.** `TestStateJustBeforeAnAddedLedgerIsRestored`.

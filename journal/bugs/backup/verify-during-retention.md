@@ -8,4 +8,6 @@
 
 **Fix.** A missing chunk counts as expired if no present manifest lists it. The replay comes first, and is repeated if its own state has expired.
 
+**Cost** (from the code, not measured). A verification can read the manifests, and replay, again.
+
 **Tests.** `TestVerificationTellsAnExpiredChunkFromALostOne`.

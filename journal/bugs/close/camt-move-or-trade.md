@@ -8,4 +8,6 @@
 
 **Fix.** A trade's ID is its `EndToEndId`, a move has none, and `RmtInf` has the reference. `AcctSvcrRef` is unchanged, so importers see no new entry.
 
+**Cost** (from the code, not measured). None is expected, because only three fields of a report change.
+
 **Test.** `TestCamtEntryOfMoveOrTradeHasItsReference`.

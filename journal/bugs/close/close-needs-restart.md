@@ -6,4 +6,6 @@
 
 **Fix.** It tries again after 5 minutes, and doubles that delay each time, because a failed attempt can leave blocks in the archive.
 
+**Cost** (from the code, not measured). Each failed attempt can leave blocks in the archive.
+
 **Test.** `TestStatementsAreBuiltOnceTheCauseOfAnErrorHasEnded`.

@@ -9,6 +9,8 @@
 **Fix.** A later item that changes the same debt or trade, or spends funds that a pending item moves, gets `APPROVAL_PENDING` without being stored. Stopping the whole
 batch was simpler, but a batch with ten large deposits would then need ten rounds of approvals.
 
+**Cost** (from the code, not measured). The dependent items must be sent again after the approval.
+
 **Test.** `TestBatchDoesNotOvertakeAWriteThatAwaitsAnApproval`.
 
 **Gaps that a test of the fix found.** A payment that only waited behind a pending write did not hold back its creditor's later items. A post that named the payee of a pending deposit got a final

@@ -8,4 +8,6 @@
 
 **Fix.** The used ID also keeps the code of the decided write. Both commands print "Already applied".
 
+**Cost** (from the code, not measured). A result code in the record of a decided write's ID.
+
 **Test.** `TestDecisionKeepsTheVerdictOfItsWriteAfterHistoryHasExpired`.

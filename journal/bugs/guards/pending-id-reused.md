@@ -8,4 +8,6 @@
 
 **Fix.** Every write of an operator is first compared with the stored write that has its ID, whatever its amount or the threshold. A member's own write still applies, because it needs no approval.
 
+**Cost** (from the code, not measured). One comparison with the stored approvals for each write of an operator.
+
 **Test.** `TestIDThatAwaitsAnApprovalTakesNoOtherWrite`.

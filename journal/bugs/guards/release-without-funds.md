@@ -8,4 +8,6 @@
 
 **Fix.** The table's column `urgency` covers both. A creditor still releases its own hold with `post`.
 
+**Cost** (from the code, not measured). A token that releases such a hold now needs `funds`.
+
 **Test.** `TestTokenWithoutFundsTriggersNoPayment`.

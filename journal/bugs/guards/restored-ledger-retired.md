@@ -8,4 +8,6 @@
 
 **Fix.** The retirement has the guard `recovery`. A retired ledger emits no further event of a pause.
 
+**Cost** (from the code, not measured). A restored ledger must be resumed before its retirement.
+
 **Test.** `TestEachGuardAppliesAsItsCellSays`, `TestRetiredLedgerAnnouncesNoResumption`.

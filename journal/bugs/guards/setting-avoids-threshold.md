@@ -8,4 +8,6 @@
 
 **Fix.** `describeIndirectWrite` also covers the commands after which the ledger or a member can move or write off an amount: intraday payments, a lower cash reserve, the release of a hold, and a wider consent.
 
+**Cost** (from the code, not measured). These commands can now need a second operator.
+
 **Test.** `TestEachGuardAppliesAsItsCellSays`, `TestLowerCashReserveAwaitsAnApproval`.

@@ -8,4 +8,6 @@
 
 **Fix.** Only a gateway's rejection, which may rest on lost data, waits for the resumption. The approved write passes its own guards.
 
+**Cost** (from the code, not measured). None is expected, because a guard applies to fewer commands.
+
 **Test.** `TestSuspendedLedgerStoresAndRejectsApprovals`.

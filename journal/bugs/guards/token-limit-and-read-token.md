@@ -8,4 +8,6 @@
 
 **Fix.** The registry counts when it records. Both calls check the permission.
 
+**Cost** (from the code, not measured). The registry counts a member's tokens at each new one.
+
 **Test.** `TestConcurrentIssuesKeepTheLimitOfTokens`, `TestCallsOfAnAgentAskForAProbe`.

@@ -8,6 +8,8 @@
 
 **Fix.** The approval's ID covers the terms.
 
+**Cost** (from the code, not measured). Other terms need their own approval.
+
 **Test.** `TestTradeWithOtherTermsGetsAnotherApprovalID`.
 
 A test of the fix found that a post which was pending at `finish-upgrade` then got a second approval. It keeps its first ID: `TestTradeKeepsItsApprovalAcrossTheUpgrade`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both comparisons ignore the case, also for existing bindings. A new binding is validated as it is used.
 
+**Cost** (from the code, not measured). None is expected, because only two comparisons change.
+
 **Test.** `TestVaultAddressesMatchInAnyLetterCase`.

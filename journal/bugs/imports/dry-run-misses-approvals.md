@@ -9,4 +9,6 @@
 **Fix.** An operator's otherwise valid new post gets `APPROVAL_PENDING` if it exceeds the threshold or is already stored, and the dry run counts it.
 The exit status stays 0, so that a script which imports after a dry run still asks for the approvals.
 
+**Cost** (from the code, not measured). A comparison with the threshold and the stored approvals for each checked row of an operator.
+
 **Tests.** `TestOperatorsCheckConflictsWithAPendingPost`, `approval.txtar`.

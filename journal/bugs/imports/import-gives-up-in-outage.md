@@ -8,4 +8,6 @@
 
 **Fix.** Each ledger has its own batches, which are posted in their order as they are resolved. Look-ups and checks retry every retryable error, name it, and share the posts' 30 s without an answer.
 
+**Cost** (from the code, not measured). An import retries for up to 30 s without an answer before it fails.
+
 **Test.** `TestOutageDelaysOnlyTheLookUpsOfItsLedger`.

@@ -6,4 +6,6 @@
 
 **Fix.** Any unknown value there is refused, unless the amounts are signed and so give the direction.
 
+**Cost** (from the code, not measured). A file with unsigned amounts and another code in that column is refused.
+
 **Test.** `TestUnknownLabelInAColumnOfDirectionsDepositsNoDebit`.

@@ -8,4 +8,6 @@
 
 **Fix.** The names are compared before any write, a check halves its batch, and that answer resets the stall timer.
 
+**Cost** (from the code, not measured). Further calls for a check whose batch is halved.
+
 **Test.** `approval.txtar`, `TestCheckHalvesABatchThatIsTooLarge`, `TestRateLimitCountsAsAnAnswer`.

@@ -8,4 +8,6 @@
 
 **Fix.** That row names its exceptions in `excluded_ledgers`. Listing the other ledgers instead would keep the control from ledgers that are added later. A stored `PERMISSION_DENIED` gets a new attempt only with `--resubmit-rejected`.
 
+**Cost** (from the code, not measured). A new field, which a gateway of 0.5.0 ignores.
+
 **Test.** `TestMemberImportNeverLiftsAnException`, `approval.txtar`.

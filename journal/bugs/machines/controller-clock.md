@@ -9,4 +9,6 @@
 **Fix.** A certificate starts when its authority does, so no clock that is ahead matters. A machine refuses one that is not valid by its own clock, and replaces a stored one.
 The refusal alone would not do: a controller accepts what it signs for its own nodes, and their peers do not. A certificate no longer shows when it was issued.
 
+**Cost** (from the code, not measured). A certificate no longer shows when it was issued.
+
 **Tests.** `TestCertificateOfASignerWhoseClockIsAheadIsValid`, `TestCertificateOutsideItsValidityIsNeitherStoredNorKept`.

@@ -11,4 +11,6 @@ An independent test had shown the same for the supervisor of `cluster up`, which
 The operator restarts each daemon: that of 0.5.0 has no call for it. A node could signal its parent, but a spare has none, and a daemon without a service manager would stay down.
 This release adds no key, so the supervisor of 0.5.0 follows its additions.
 
+**Cost** (from the code, not measured). One more step in an upgrade on separate machines.
+
 **Tests.** `TestRollingUpgradeOfSeparateMachines`, which also goes back, and `TestFileHasNewKeyOnlyIfItIsSet`.

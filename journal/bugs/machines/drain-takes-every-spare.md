@@ -8,4 +8,6 @@
 
 **Fix.** The state records the spare that a drain has taken, and later nodes go there if they may. Preferring any used machine instead would have doubled a running machine's load.
 
+**Cost** (from the code, not measured). The stored state names the drain's spare.
+
 **Tests.** `TestDrainTakesOneSpare`.

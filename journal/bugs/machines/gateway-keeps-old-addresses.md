@@ -8,4 +8,6 @@
 
 **Fix.** It reloads from its start.
 
+**Cost** (from the code, not measured). None is expected, because the same reload begins earlier.
+
 **Tests.** `TestGatewayThatStartsDuringAnOutageFollowsTheClusterFile`.

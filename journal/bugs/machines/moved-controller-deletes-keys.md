@@ -8,4 +8,6 @@
 
 **Fix.** It stays one until the moved replica is ready, which takes a certificate and so follows the delivery of the keys. Delivering before storing would still lose them at a failed call.
 
+**Cost** (from the code, not measured). The old machine keeps the keys until the moved replica is ready.
+
 **Tests.** `TestOnlyControllerPassesItsKeysToItsTarget`.

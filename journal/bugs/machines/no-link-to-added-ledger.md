@@ -8,4 +8,6 @@
 
 **Fix.** The driver adds a link for each new ledger, and follows its notices. Rebuilding it within a term stays [unsafe](../../decisions/growth.md#who-learns-of-a-new-node-and-when).
 
+**Cost** (from the code, not measured). One link for each added ledger, as for the initial ones.
+
 **Tests.** `TestRunningDriverSettlesOnAnAddedLedger`.

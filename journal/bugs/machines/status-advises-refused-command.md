@@ -8,4 +8,6 @@
 
 **Fix.** The replica reports which awaited members are successors, and the advice omits them.
 
+**Cost** (from the code, not measured). A replica's status names its successors.
+
 **Tests.** `TestFenceAdvisesContinuingOnlyWithoutSilentReplicas`.

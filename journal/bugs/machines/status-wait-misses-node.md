@@ -8,4 +8,6 @@
 
 **Fix.** It repeats the wait and the poll, with the present cluster file, until the table shows every node ready or the timeout ends.
 
+**Cost** (from the code, not measured). Further polls within the timeout.
+
 **Tests.** `TestStatusWaitOutlastsAMissedAnswer`.

@@ -8,4 +8,6 @@
 
 **Fix.** It withdraws one in each change, on a new observation, while the successors are a minority. The first withdrawal lets a group of five resume.
 
+**Cost** (from the code, not measured). One more change of the configuration for each withdrawn successor.
+
 **Tests.** `TestTwoSuccessorsOfFiveReplicasAreWithdrawnInTurn`.

@@ -6,4 +6,6 @@
 
 **Fix.** Both add `getUnfilledReserve`. The estimate still treats a receipt of another member as usable, because that member's reserve is private. No quote depends on receipts.
 
+**Cost** (from the code, not measured). None is expected, because the reserve is already in the data that advice reads.
+
 **Tests.** `TestAdviceAndShortfallFillTheCashReserve`.

@@ -6,4 +6,6 @@
 
 **Fix.** `moves.Account` has `Due` and `Payable`. The preview gets the difference as `self_paid_amount`.
 
+**Cost** (from the code, not measured). One more amount for each account of a plan, and a field in the preview.
+
 **Tests.** `TestCloseAndPreviewLeaveTheCashOfDebtsWithoutAMandate`, `TestPositionHasTheSpareCashOrTheShortfall`.

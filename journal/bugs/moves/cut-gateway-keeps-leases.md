@@ -6,4 +6,6 @@
 
 **Fix.** See [job leases](../../decisions/job-leases.md).
 
+**Cost** (from the code, not measured). The lease of moves takes a command on each ledger every 3.3 s.
+
 **Tests.** `TestImpededGatewayYieldsItsLease`, `TestGatewaysWithACommonLedgerExcludeEachOther`, `TestOnlyTheHolderReleasesAJobLease`.

@@ -6,4 +6,6 @@
 
 **Fix.** `$move/` and `$trade/` are reserved too, and a cycle must have the roles of a requested move.
 
+**Cost** (from the code, not measured). A program can no longer submit IDs with those prefixes.
+
 **Tests.** `TestPrefixesOfMovesAndTradesAreReserved`.

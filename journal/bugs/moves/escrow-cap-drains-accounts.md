@@ -7,4 +7,6 @@
 **Fix.** `moves.Account.BuildPosition` is the one rule for all three. The cap bounds only the spare cash. The same review found that an unfilled reserve was filled by one debt's amount in each round,
 and that a close moved cash although it could spend the reserve. The message between nodes is unchanged, so mixed releases agree on its meaning.
 
+**Cost** (from the code, not measured). None is expected, because one rule replaces three.
+
 **Tests.** `TestPositionHasTheSpareCashOrTheShortfall`.

@@ -6,4 +6,6 @@
 
 **Fix.** See [job leases](../../decisions/job-leases.md). On 4 shared cores, the other moves continued after 9 s and the cut-offs after 13 to 16 s, against 7 to 10 s without a swap in doubt.
 
+**Cost** (from the code, not measured). That of the [job leases](../../decisions/job-leases.md).
+
 **Tests.** `TestMoveInDoubtDelaysNoOtherMove`, `TestMoveInDoubtDelaysNoOtherCutOff`, `TestSwapInFlightIsNotPlannedAgain`, `TestReaderWaitsForASilentLedgerOnce`.

@@ -6,4 +6,6 @@
 
 **Fix.** The gateway stores the caller's role, and a look-up corrects it for earlier moves. Another participant gets no token ID. The answer of `MoveFunds` is now redacted like a look-up.
 
+**Cost** (from the code, not measured). The stored move has the caller's role.
+
 **Tests.** `TestMoveIsReportedAsADuplicateAndHidesItsToken`.

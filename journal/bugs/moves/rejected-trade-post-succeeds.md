@@ -6,4 +6,6 @@
 
 **Fix.** Its verdict has a bit for each side that had not (`VersionTradePosters`). A trade that closed in version 7 gets them at its next rejected post, while it is in history. Storing only the rejection would have missed a first post after the expiry.
 
+**Cost** (from the code, not measured). A rule of version 8, and two bits in a closed trade's verdict.
+
 **Tests.** `TestPostOfACancelledTradeIsRejectedAfterExpiry`.

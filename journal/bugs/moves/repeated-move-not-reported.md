@@ -6,4 +6,6 @@
 
 **Fix.** `Cycle` has the optional fields `duplicate` and `resent`, which only `MoveFunds` sets.
 
+**Cost** (from the code, not measured). Two optional fields.
+
 **Tests.** `TestMoveIsReportedAsADuplicateAndHidesItsToken`.

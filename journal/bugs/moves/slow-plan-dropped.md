@@ -7,4 +7,6 @@
 **Fix.** Each route has a heap of providers. The minute starts with the first submission, and is checked only after an attempt. The same case now previews in under 1 s and closes in 6 s, on 4 shared cores.
 A ledger also lists its providers from a view, instead of between two entries.
 
+**Cost** (from the code, not measured). A heap for each route while a plan is made.
+
 **Tests.** `TestPlanWithManyProviders`, which has no time limit but the test binary's.

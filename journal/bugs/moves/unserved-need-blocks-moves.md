@@ -8,4 +8,6 @@
 
 **Rejected.** By reasoning: assigning cash only to routes with a provider misses the rings of members. Offering all pairs from the start loses the order that keeps the swaps few.
 
+**Cost** (from the code, not measured). A second pass of the planner.
+
 **Tests.** `TestUnservedNeedLeavesItsCashToTheOthers`, `TestSkippedSwapLeavesTheProviderToOthers`, and the property `TestPlanLeavesNoServableNeed`.

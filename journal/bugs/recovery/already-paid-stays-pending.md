@@ -6,4 +6,6 @@
 
 **Fix.** The command fails unless the withdrawal has ended, and names `withdrawal confirm`. A program sees the state `PENDING` in its result.
 
+**Cost** (from the code, not measured). None is expected, because only the command's exit status and message change.
+
 **Test.** `approval.txtar`.

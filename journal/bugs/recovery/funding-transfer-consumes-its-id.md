@@ -8,4 +8,6 @@ After a restore, the transfer got a final `INSUFFICIENT_FUNDS`, and the deposit 
 
 **Fix.** It also decides on this transfer, so the rejection is retryable and the payer can receive funds.
 
+**Cost** (from the code, not measured). None is expected, because it applies only while a lost leg waits.
+
 **Test.** `TestTransferThatFundsAPaidWithdrawalKeepsItsID`.

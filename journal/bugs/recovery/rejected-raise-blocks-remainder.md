@@ -8,4 +8,6 @@ After a repeated raise had got `SUSPENDED`, each later raise got that code or `I
 
 **Fix.** That post stores no rejection and ignores a stored one.
 
+**Cost** (from the code, not measured). None is expected, because it applies only to a remainder after an accepted loss.
+
 **Test.** `TestRejectedRaiseDoesNotBlockTheRemainder`.

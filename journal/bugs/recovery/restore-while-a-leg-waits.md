@@ -6,4 +6,6 @@
 
 **Fix.** A restore drops the list. Once `complete-legs` has sent it again, the ledger also admits a deposit for a payer that lacks awaited funds.
 
+**Cost** (from the code, not measured). `complete-legs` must run again after such a restore.
+
 **Test.** `TestRestoredLedgerAdmitsFundsOnlyAfterItsWaitingLegsAreListedAgain`.

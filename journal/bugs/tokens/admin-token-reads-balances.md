@@ -9,6 +9,8 @@
 **Fix.** Without `read`, the answer has no accounts, and neither refusal names an amount. `admin` may list the members. Accounts with a zero balance were rejected, because that is a wrong answer.
 A token with `funds` still gets the account of its write, as it could find that balance by withdrawals anyway.
 
+**Cost** (from the code, not measured). A program that reads those answers needs `read` in its token.
+
 **Test.** `TestAdminTokenWithoutReadGetsNoBalance`.
 
 ## The totals of a close

@@ -8,4 +8,6 @@
 
 **Fix.** The limit of 100 counts unexpired tokens. A second one, of 1,000 records, still bounds the registry; a member that needs more issues them with `renewable_ms=0`.
 
+**Cost** (from the code, not measured). The registry can hold 1,000 records for a member.
+
 **Test.** `TestExpiredTokensDoNotCountAgainstTheLimit`.

@@ -8,4 +8,6 @@
 
 **Fix.** A failed attempt counts only if it was underpriced, or if the node has a waiting transaction with its nonce and funds were not the cause.
 
+**Cost** (from the code, not measured). A query of the waiting nonce after a failed attempt.
+
 **Test.** `TestRefusalForLackOfEtherRaisesNoFee`.

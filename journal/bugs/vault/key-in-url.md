@@ -8,4 +8,6 @@
 
 **Fix.** `cervane-evm` reduces each URL in an error to its scheme and host.
 
+**Cost** (from the code, not measured). An error no longer shows a URL's path.
+
 **Test.** `TestErrorsOmitTheKeyInTheChainsURL`.

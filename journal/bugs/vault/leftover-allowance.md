@@ -8,4 +8,6 @@
 
 **Fix.** It reads the allowance, and resets one that is too low.
 
+**Cost** (from the code, not measured). One call for each deposit, and a transaction if the allowance is reset.
+
 **Test.** `TestDepositReplacesALeftoverAllowance`.

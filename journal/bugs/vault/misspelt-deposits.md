@@ -8,4 +8,6 @@
 
 **Fix.** Attestors hold their first report until it has an incarnation's start, and the ledger returns unknown names if that start is its own. Without the registry, a name is unknown if every ledger answers that it has no note or account of it. Holding such deposits in the ledger was rejected: it needs new state, a new command and a new rule in both audits, while a wrong guess here only returns the tokens. Returns' addresses are counted apart. A ledger that awaits its controls refuses the report until it has them.
 
+**Cost** (from the code, not measured). While shard 1 is down, a member of which no ledger has an account or a note gets its deposit back.
+
 **Test.** `TestMisspeltDepositThatPrecedesTheIncarnationIsReturned`, `TestMisspeltDepositDelaysNoOtherWhileTheRegistryIsDown`, `TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals`, `TestAddedLedgerAppliesNoDepositBeforeItsControls`.

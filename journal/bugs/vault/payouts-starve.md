@@ -8,4 +8,6 @@
 
 **Fix.** `payoutQueue` puts new totals first, by age, and rotates the others. Asking the vault about each address first would take hundreds of calls for each transaction.
 
+**Cost** (from the code, not measured). An attestor keeps a queue of the addresses with payouts.
+
 **Test.** `TestConformance`, "steady payouts starve no address".
