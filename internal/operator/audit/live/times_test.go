@@ -71,7 +71,7 @@ type pausedShardService struct {
 }
 
 func (s *pausedShardService) GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
-	shard := &pb.ShardInfo{}
+	shard := &pb.ShardInfo{Shard: 1, Replicas: []*pb.ReplicaInfo{{Reachable: true}}}
 	if s.omittedCount--; s.omittedCount < 0 {
 		shard.Status = &pb.CoordinatorStatus{Shard: 1, HistoryStartMs: 100}
 	}
@@ -80,7 +80,7 @@ func (s *pausedShardService) GetClusterStatus(context.Context, *pb.GetClusterSta
 
 // See journal/bugs/audit/audit-omits-open-day.md.
 func TestHorizonReadWaitsForTheShardStatus(t *testing.T) {
-	service := &pausedShardService{omittedCount: 1}
+	service := &pausedShardService{omittedCount: 2}
 	follower := &Follower{api: &client.Client{ClearingServiceClient: service}, network: &pb.Network{RetentionMs: 500}}
 	stream := groupStream{groupID: groupID{shard: 1}, follow: func(_ context.Context, _ uint64, _ bool, handle func(record) error) error {
 		return handle(record{timeMS: 1000})
