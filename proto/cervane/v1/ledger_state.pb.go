@@ -158,8 +158,10 @@ type LedgerSnapshotHeader struct {
 	FirstUnranked *DeferredPosition `protobuf:"bytes,570,opt,name=first_unranked,json=firstUnranked,proto3" json:"first_unranked,omitempty"`
 	// The number of deferred obligations by the UTC day of their due time, modulo the length. Empty if each is 0.
 	DeferredDayCounts []uint32 `protobuf:"varint,595,rep,packed,name=deferred_day_counts,json=deferredDayCounts,proto3" json:"deferred_day_counts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The size of the records of those obligations.
+	DeferredRecordBytes int64 `protobuf:"varint,596,opt,name=deferred_record_bytes,json=deferredRecordBytes,proto3" json:"deferred_record_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -372,6 +374,13 @@ func (x *LedgerSnapshotHeader) GetDeferredDayCounts() []uint32 {
 		return x.DeferredDayCounts
 	}
 	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetDeferredRecordBytes() int64 {
+	if x != nil {
+		return x.DeferredRecordBytes
+	}
+	return 0
 }
 
 // PendingApproval is a write that awaits a second operator.
@@ -813,8 +822,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
 	"\ajournal\x18\x06 \x01(\fR\ajournal\x12\x1b\n" +
-	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xff\n" +
-	"\n" +
+	"\bdeferred\x18\xc0\x02 \x01(\fR\bdeferred\"\xb4\v\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -843,7 +851,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x16completion_ended_at_ms\x18\xcb\x02 \x01(\x03R\x13completionEndedAtMs\x12:\n" +
 	"\x19first_qualified_id_cursor\x18\x9c\x04 \x01(\x04R\x16firstQualifiedIdCursor\x12D\n" +
 	"\x0efirst_unranked\x18\xba\x04 \x01(\v2\x1c.cervane.v1.DeferredPositionR\rfirstUnranked\x12/\n" +
-	"\x13deferred_day_counts\x18\xd3\x04 \x03(\rR\x11deferredDayCounts\"\xa9\x01\n" +
+	"\x13deferred_day_counts\x18\xd3\x04 \x03(\rR\x11deferredDayCounts\x123\n" +
+	"\x15deferred_record_bytes\x18\xd4\x04 \x01(\x03R\x13deferredRecordBytes\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +

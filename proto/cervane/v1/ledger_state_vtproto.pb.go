@@ -153,6 +153,13 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredRecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredRecordBytes))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.DeferredDayCounts) > 0 {
 		var pksize2 int
 		for _, num := range m.DeferredDayCounts {
@@ -967,6 +974,9 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DeferredRecordBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredRecordBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2258,6 +2268,25 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeferredDayCounts", wireType)
+			}
+		case 596:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredRecordBytes", wireType)
+			}
+			m.DeferredRecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredRecordBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
