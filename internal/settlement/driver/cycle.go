@@ -37,7 +37,7 @@ type cycle struct {
 	record            coordinator.Record
 	// allocations has the wire.Allocations that the ledgers chose for the pair legs. They alias the ledgers' answers.
 	allocations [swap.MaxHops]string
-	_           [16]byte
+	_           [8]byte
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -112,13 +112,14 @@ func (c *cycle) selectLegsOnLedgers(ledgers wire.LedgerSet) (selected wire.LegSe
 }
 
 // observeLeg merges a ledger's report about the current attempt. Reports arrive
-// in any order, but a leg's state only ascends, so the highest one is the latest.
+// in any order, but a leg's state only ascends, so the highest one is the latest. Only a completion claims a released leg.
 func (c *cycle) observeLeg(status *wire.LegStatus) {
 	leg := wire.SelectLeg(int(status.LegIndex))
 	if leg&c.allLegs == 0 || status.State > pb.LegRefused {
 		return
 	}
-	if state := c.getLegState(int(status.LegIndex)); state <= pb.LegLocked && state < status.State {
+	state := c.getLegState(int(status.LegIndex))
+	if state <= pb.LegLocked && state < status.State || state > pb.LegClaimed && status.State == pb.LegClaimed {
 		c.observed[state] &^= leg
 		c.observed[status.State] |= leg
 		c.awaitsPayer &^= leg

@@ -20,6 +20,8 @@ type lossEvidence struct {
 	lostLegs wire.LegSet
 	// queriedLegs are on ledgers that have answered since lostLegs last grew.
 	queriedLegs wire.LegSet
+	// finalLegs were released when their ledgers last answered without awaiting a completion.
+	finalLegs wire.LegSet
 	// isSettled is true if a gateway has recorded a claim of every leg.
 	isSettled bool
 }
@@ -36,6 +38,9 @@ func (d *Driver) observeLoss(query task, view swap.LedgerView) {
 		losses.lostLegs, losses.queriedLegs = losses.lostLegs|query.legs, 0
 	}
 	losses.queriedLegs |= query.legs
+	if losses.finalLegs &^= query.legs; view.LossAcceptedBeforeMS != swap.UnknownLossTimeMS {
+		losses.finalLegs |= query.legs & query.cycle.selectLegs(pb.LegRefunded, pb.LegRefused)
+	}
 	losses.isSettled = losses.isSettled || view.Record.GetIsSettled()
 }
 
@@ -51,6 +56,18 @@ func (d *Driver) endLostCycle(c *cycle, open, claimed wire.LegSet) {
 	case claimed == 0:
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUNDED, reasonNone)
 	default:
-		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_PARTIAL, reasonNone)
+		d.endSplitCycle(c)
 	}
+}
+
+// endSplitCycle gives an outcome to a cycle with a claimed leg, whose other legs are released or lost. With the refund
+// guard, it first reads the ledgers of the released legs, because one that awaits its completion may yet claim them.
+func (d *Driver) endSplitCycle(c *cycle) {
+	unconfirmed := c.selectLegs(pb.LegRefunded, pb.LegRefused) &^ c.losses.finalLegs
+	if unconfirmed == 0 || !c.record.Terms.RefundGuard {
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_PARTIAL, reasonNone)
+		return
+	}
+	d.pollLegs(c, unconfirmed)
+	d.flagIfOverdue(c, unconfirmed)
 }

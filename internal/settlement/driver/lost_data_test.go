@@ -228,11 +228,33 @@ func TestClaimedCycleEndsAfterALedgerLostItsEscrow(t *testing.T) {
 
 func TestClaimedCycleAwaitsTheCompletionOfItsLostLeg(t *testing.T) {
 	t.Parallel()
+	testCompletion(t, func(*lossCluster, *pb.SwapTerms) {})
+}
+
+// The copy of ledger 2 has the leg without its lock, so the leg ends with its lease.
+func TestClaimedCycleAwaitsTheCompletionOfItsReleasedLeg(t *testing.T) {
+	t.Parallel()
+	testCompletion(t, func(c *lossCluster, terms *pb.SwapTerms) {
+		leg := lossSubmission.Legs[0]
+		c.applyRequest(2, machine.RoleCoordinator, wire.AppendCommand(nil, &wire.Command{
+			Kind: wire.CommandReserve, Terms: wire.ConvertTerms(terms), Payer: leg.Payer, Payee: leg.Payee,
+			Allocations: wire.AppendAllocationMessages(nil, leg.Allocations),
+		}))
+	})
+}
+
+// testCompletion lets ledger 2 lose its leg of a claimed cycle. fillCopy applies what its copy has of that leg.
+func testCompletion(t *testing.T, fillCopy func(*lossCluster, *pb.SwapTerms)) {
 	for expected, isCompleted := range map[pb.CycleStatus]bool{pb.CycleStatus_CYCLE_STATUS_SETTLED: true, pb.CycleStatus_CYCLE_STATUS_PARTIAL: false} {
 		c := newLossCluster(t)
 		secret := c.revealCycle(2)
+		var result pb.LedgerQueryResult
+		query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
+		require.NoError(t, result.UnmarshalVT(c.runQuery(1, machine.RoleGateway, pb.Encode(&pb.LedgerQuery{Kind: query}))))
+		record := result.Submissions[0]
 		c.resetLedger(2, c.nowMS)
 		c.fundLeg(lossSubmission.Legs[0])
+		fillCopy(c, record.Swaps[0].Terms)
 		c.groups[2].followsLoss = true
 		c.restoreCalls()
 		c.runFor(2 * time.Minute)
@@ -241,10 +263,6 @@ func TestClaimedCycleAwaitsTheCompletionOfItsLostLeg(t *testing.T) {
 		}
 		commands := []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}
 		if isCompleted {
-			var result pb.LedgerQueryResult
-			query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
-			require.NoError(t, result.UnmarshalVT(c.runQuery(1, machine.RoleGateway, pb.Encode(&pb.LedgerQuery{Kind: query}))))
-			record := result.Submissions[0]
 			lost := &pb.LostLegs{Terms: record.Swaps[0].Terms, Digest: record.SubmissionDigest, Secret: secret[:], Legs: lossSubmission.Legs}
 			commands = slices.Insert(commands, 0, &pb.CompletionCommand{Kind: &pb.CompletionCommand_CompleteLegs{CompleteLegs: lost}})
 		}

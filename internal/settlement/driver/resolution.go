@@ -30,7 +30,7 @@ func (d *Driver) advanceRevealed(c *cycle) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUNDED, reasonNone)
 		return
 	case open == 0:
-		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_PARTIAL, reasonNone)
+		d.endSplitCycle(c)
 		return
 	case open&^c.losses.lostLegs == 0:
 		d.endLostCycle(c, open, claimed)

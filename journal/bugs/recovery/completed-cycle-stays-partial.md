@@ -11,3 +11,9 @@
 **Cost.** Such a cycle has no outcome until `complete-legs` has ended or is abandoned.
 
 **Test.** `TestRefundOfALedgerThatAwaitsItsCompletionIsNotFinal`.
+
+## A revealed cycle
+
+A reading of that fix showed the same gap in the shard's rule for a revealed cycle, and a test confirmed it with one lost ledger. Its copy had the leg reserved but not locked, so the leg ended with its lease, and the shard logged `PARTIAL`.
+The shard now first reads the ledger of each released leg, waits while that awaits its completion, and lets a claim replace a release. It costs one query for a split cycle, which has no outcome while that ledger is down.
+`TestClaimedCycleAwaitsTheCompletionOfItsReleasedLeg`.
