@@ -73,7 +73,8 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 	if evidence == "" {
 		return "", fmt.Errorf("%s: %w", c.config.Group, ErrNoLoss)
 	}
-	isAccepted, isRefused, err := c.sendAcceptance(ctx, absentIDs)
+	var comparison logComparison
+	isAccepted, isRefused, err := c.sendAcceptance(ctx, absentIDs, &comparison)
 	if isRefused {
 		return evidence, err
 	}
@@ -88,7 +89,7 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 		case findLossEvidence(statuses, absentIDs) != "":
 			// After an acceptance, a log cannot be compared between the installation of a snapshot and the next entry.
 			wasAccepted := isAccepted
-			if isAccepted, _, err = c.sendAcceptance(ctx, absentIDs); errors.Is(err, core.ErrDivergedLogs) && !wasAccepted {
+			if isAccepted, _, err = c.sendAcceptance(ctx, absentIDs, &comparison); errors.Is(err, core.ErrDivergedLogs) && !wasAccepted {
 				return evidence, err
 			}
 			isAccepted = isAccepted || wasAccepted
@@ -180,12 +181,19 @@ func DescribeAwaitedWrites(writes *pb.AwaitedWrites) string {
 
 // sendAcceptance calls the replicas concurrently, because one ignores the call once a quorum has continued.
 // Unless isRefused, a replica may have accepted in spite of err, and the group may continue. isAccepted says that one has.
-func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64) (isAccepted, isRefused bool, err error) {
-	incarnations, err := c.compareLogs(ctx, absentIDs)
+//
+// A repetition keeps the loss epoch of sent, the previous call's comparison, unless a replica has restarted since. Only
+// then can the group have lost a commit of that epoch.
+func (c *Client) sendAcceptance(ctx context.Context, absentIDs []uint64, sent *logComparison) (isAccepted, isRefused bool, err error) {
+	comparison, err := c.compareLogs(ctx, absentIDs)
 	if err != nil {
 		return false, isRefusal(err), err
 	}
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, incarnationsHeader, incarnations), c.config.SubmitTimeout)
+	if comparison.incarnations != sent.incarnations {
+		*sent = comparison
+	}
+	ctx = metadata.AppendToOutgoingContext(ctx, incarnationsHeader, sent.incarnations, agreedTermHeader, strconv.FormatUint(sent.agreedTerm, 10))
+	ctx, cancel := context.WithTimeout(ctx, c.config.SubmitTimeout)
 	defer cancel()
 	callErrors := make([]error, len(c.members))
 	var calls sync.WaitGroup

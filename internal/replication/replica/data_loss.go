@@ -61,8 +61,9 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 	return &pb.GroupEmpty{}, s.serveCall(ctx, allowAdmin, func(context.Context, Caller) error {
 		headers, _ := metadata.FromIncomingContext(ctx)
 		var incarnations []uint64
-		var acceptedTerm uint64
-		err := cmp.Or(decodeHeader(headers, incarnationsHeader, &incarnations), decodeHeader(headers, acceptedTermHeader, &acceptedTerm))
+		var acceptedTerm, agreedTerm uint64
+		err := cmp.Or(decodeHeader(headers, incarnationsHeader, &incarnations), decodeHeader(headers, acceptedTermHeader, &acceptedTerm),
+			decodeHeader(headers, agreedTermHeader, &agreedTerm))
 		if err != nil {
 			return err
 		}
@@ -78,6 +79,7 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 				return
 			}
 			n.core.ObserveAcceptedTerm(acceptedTerm)
+			n.core.SetAgreedTerm(agreedTerm)
 			n.core.SetUnfinishedUpgrade(len(headers.Get(unfinishedUpgradeHeader)) > 0)
 			var isAccepted bool
 			if isAccepted, refusalErr = n.core.AcceptComparedLoss(now, incarnations); isAccepted {

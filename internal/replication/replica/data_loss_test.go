@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -207,6 +208,35 @@ func (m *lateLossMember) AcceptDataLoss(
 		return &pb.GroupEmpty{}, nil
 	}
 	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
+}
+
+// delayedMember gets its acceptance in a later second than the other members, unless it has continued by then.
+type delayedMember struct{ pb.GroupServiceClient }
+
+func (m delayedMember) AcceptDataLoss(ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption) (*pb.GroupEmpty, error) {
+	time.Sleep(1100 * time.Millisecond)
+	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
+}
+
+func TestOneAcceptanceStartsOneLossEpoch(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]func(pb.GroupServiceClient) pb.GroupServiceClient{
+		"delayed": func(member pb.GroupServiceClient) pb.GroupServiceClient { return delayedMember{member} },
+		"repeated": func(member pb.GroupServiceClient) pb.GroupServiceClient {
+			return &lateLossMember{GroupServiceClient: delayedMember{member}}
+		},
+	} {
+		g := startGroupWithLostCommit(t)
+		admin := g.newClient(Caller{Role: machine.RoleAdmin})
+		admin.members[1], admin.members[2] = delay(admin.members[1]), delay(admin.members[2])
+		_, err := admin.AcceptDataLoss(t.Context())
+		requireNoError(t, err)
+		const termsPerLossEpoch = 1_000_000
+		firstTerm, term := g.members[0].node.readMarker().CommittedTerm, g.members[0].node.GetStatus().Term
+		if term/termsPerLossEpoch != firstTerm/termsPerLossEpoch {
+			t.Errorf("%s: term=%d, expected the loss epoch of the first member's committed_term=%d", name, term, firstTerm)
+		}
+	}
 }
 
 // surveyingMember has yet to hear its witnesses at its first status.
@@ -444,7 +474,7 @@ func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
 	returned, g := recordHistoriesInOneTerm(t)
 	g.startAfterLostCommit()
 	admin := g.newClient(Caller{Role: machine.RoleAdmin})
-	var earlierComparison string
+	var earlierComparison logComparison
 	waitUntil(t, "a successful comparison of the logs of one history", func() bool {
 		var err error
 		earlierComparison, err = admin.compareLogs(t.Context(), nil)
@@ -460,7 +490,7 @@ func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
 	}
 	// A member compares no logs itself. It refuses a call without a comparison, and a comparison from before the disk's return.
 	expectMemberRefusals(t.Context(), t, admin, codes.Unavailable, core.ErrStaleComparison)
-	staleCtx := metadata.AppendToOutgoingContext(t.Context(), incarnationsHeader, earlierComparison)
+	staleCtx := metadata.AppendToOutgoingContext(t.Context(), incarnationsHeader, earlierComparison.incarnations)
 	expectMemberRefusals(staleCtx, t, admin, codes.Unavailable, core.ErrStaleComparison)
 	g.expectLossReports(g.members...)
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,9 +22,16 @@ const (
 	// logEndsHeader, in a request for a status, asks for logReportHeader in the response.
 	logEndsHeader   = "cervane-log-ends"
 	logReportHeader = "cervane-log-report"
-	// incarnationsHeader is in the request for an acceptance.
+	// incarnationsHeader and agreedTermHeader are in the request for an acceptance.
 	incarnationsHeader = "cervane-compared-incarnations"
+	agreedTermHeader   = "cervane-agreed-term"
 )
+
+// logComparison has the values of incarnationsHeader and agreedTermHeader.
+type logComparison struct {
+	incarnations string
+	agreedTerm   uint64
+}
 
 func encodeHeader[T []core.LogEnd | core.LogReport | []uint64](value T) string {
 	// These types have only integers and booleans, whose encoding does not fail.
@@ -48,7 +56,8 @@ func (n *Node) sendLogReport(ctx context.Context, _ Caller) error {
 		return nil
 	}
 	var ends []core.LogEnd
-	if err := decodeHeader(headers, logEndsHeader, &ends); err != nil {
+	var acceptedTerm uint64
+	if err := cmp.Or(decodeHeader(headers, logEndsHeader, &ends), decodeHeader(headers, acceptedTermHeader, &acceptedTerm)); err != nil {
 		return err
 	}
 	if len(ends) > len(n.config.Members) {
@@ -56,7 +65,11 @@ func (n *Node) sendLogReport(ctx context.Context, _ Caller) error {
 			logEndsHeader, len(ends), len(n.config.Members))
 	}
 	var report core.LogReport
-	if !n.driveCore(func(core.Instant) { report = n.core.BuildLogReport(ends) }) {
+	isRunning := n.driveCore(func(now core.Instant) {
+		n.core.ObserveAcceptedTerm(acceptedTerm)
+		report = n.core.BuildLogReport(now, ends)
+	})
+	if !isRunning {
 		return status.Error(codes.Unavailable, errStopped.Error())
 	}
 	return grpc.SetHeader(ctx, metadata.Pairs(logReportHeader, encodeHeader(report)))
@@ -65,21 +78,26 @@ func (n *Node) sendLogReport(ctx context.Context, _ Caller) error {
 // convertComparisonError gives core.ErrStaleComparison the code after which Client.AcceptDataLoss repeats its attempt.
 func convertComparisonError(err error) error { return status.Error(codes.Unavailable, err.Error()) }
 
-// compareLogs returns the value of incarnationsHeader. It changes nothing on any member.
-func (c *Client) compareLogs(ctx context.Context, absentIDs []uint64) (string, error) {
+// compareLogs changes no member's log or term.
+func (c *Client) compareLogs(ctx context.Context, absentIDs []uint64) (logComparison, error) {
+	var agreedTerm uint64
 	incarnations, err := core.CompareLogs(func(ends []core.LogEnd) ([]core.LogReport, error) {
-		return c.fetchLogReports(ctx, ends, absentIDs)
+		reports, err := c.fetchLogReports(ctx, ends, absentIDs)
+		for _, report := range reports {
+			agreedTerm = max(agreedTerm, report.AcceptanceTerm)
+		}
+		return reports, err
 	})
 	switch {
 	case errors.Is(err, core.ErrDivergedLogs):
-		return "", fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop all members whose logs differ from it or "+
+		return logComparison{}, fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop all members whose logs differ from it or "+
 			"cannot be compared, move each replica/ directory out of its data_directory, and start them. "+
 			"Repeat the command if cluster status still reports the loss",
 			c.config.Group, err)
 	case errors.Is(err, core.ErrStaleComparison):
-		return "", convertComparisonError(err)
+		return logComparison{}, convertComparisonError(err)
 	default:
-		return encodeHeader(incarnations), err
+		return logComparison{incarnations: encodeHeader(incarnations), agreedTerm: agreedTerm}, err
 	}
 }
 

@@ -16,4 +16,7 @@ of the logs, which was ignored only after every replica had accepted. One now su
 **The stress run** was repeated on two processes for 40 minutes each, at load averages of 100 to 470 on 32 cores, without a failure.
 
 **One acceptance listed as two.** Under such load, a test saw two adjoining losses, the second of 180 ms. Each replica takes the loss epoch from the second in which it accepts, so a late one starts a further epoch.
-The status now lists adjoining intervals as one (`TestAdjoiningLossEpochsAreListedAsOneLoss`), at no cost. With an entry between the two epochs, it still lists both. One epoch for all replicas needs a further round of calls, and was not built.
+The status now lists adjoining intervals as one (`TestAdjoiningLossEpochsAreListedAsOneLoss`), at no cost. With an entry between the two epochs, it still listed both.
+
+The cause is now removed, without a further round of calls. Each replica proposes an epoch in its answer to the comparison of the logs, and the command sends the highest to all. A repetition keeps it unless a replica has restarted,
+because only then can a commit of that epoch be lost. It costs nothing measurable: one number in two headers. `TestOneAcceptanceStartsOneLossEpoch`. A restart during the command, or a replica of 0.5.0, can still start a further epoch.

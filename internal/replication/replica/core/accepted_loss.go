@@ -88,7 +88,7 @@ func (p *Position) readAcceptedLosses(reader io.Reader) (err error) {
 // listAcceptedLosses returns the operator's decisions in the applied log, in log order.
 func (c *Core) listAcceptedLosses() (losses []*pb.AcceptedLoss) {
 	for _, start := range c.applied.AcceptedLosses {
-		// A replica that accepts a second later than its peers starts a further loss epoch.
+		// A replica that restarts during an acceptance starts a further loss epoch, and so does a late one of version 7.
 		if len(losses) > 0 && losses[len(losses)-1].EndMs == start.PreviousTimeMS {
 			losses[len(losses)-1].EndMs = start.TimeMS
 			continue
@@ -134,9 +134,27 @@ func (c *Core) AcceptDataLoss(now Instant, absentIDs ...uint64) bool {
 	}
 	c.evaluateSurvey()
 	// This is the group's clock, because one fast clock would put the epoch above that of the next acceptance.
-	c.requireTermAbove(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
+	term := getAcceptanceTerm(knownTerm, c.getMedianWallTime())
+	if agreed := c.loss.agreedTerm; agreed != 0 && !hasLaterLossEpoch(knownTerm, agreed) {
+		// The member knows a term of the agreed epoch only from the peers that have accepted before it.
+		term = max(agreed, knownTerm)
+	}
+	c.requireTermAbove(term)
 	return true
 }
+
+// proposeAcceptanceTerm returns LogReport.AcceptanceTerm. It takes the time only from a majority of the clocks.
+func (c *Core) proposeAcceptanceTerm() uint64 {
+	var wallTime time.Duration
+	if 2*len(c.appendWallTimes(nil)) > c.config.MemberCount {
+		wallTime = c.getMedianWallTime()
+	}
+	return getAcceptanceTerm(c.getHighestKnownTerm(), wallTime)
+}
+
+// SetAgreedTerm precedes an acceptance. It takes the highest LogReport.AcceptanceTerm of the members' running processes
+// from before their first acceptance, so that all start one loss epoch. With term=0, each member chooses its own.
+func (c *Core) SetAgreedTerm(term uint64) { c.loss.agreedTerm = term }
 
 // ObserveAcceptedTerm takes a term of the operator's previous acceptance, which no replica or reachable witness may know.
 func (c *Core) ObserveAcceptedTerm(term uint64) { c.loss.acceptedTerm = term }

@@ -39,6 +39,8 @@ type LogReport struct {
 	End                 LogEnd
 	TimeMS              int64
 	IsFenced, IsWriting bool
+	// AcceptanceTerm is the first term of the loss epoch that the member needs an acceptance to start.
+	AcceptanceTerm uint64
 	// PrefixIDs lists the members whose logs are proved to be prefixes of this member's.
 	PrefixIDs []uint64
 	// TruncatedIDs lists those for which that holds once Raft has truncated them to one of LogEnd.Truncations.
@@ -46,12 +48,13 @@ type LogReport struct {
 }
 
 // BuildLogReport compares the member's log with ends, which is indexed by member ID - 1 and may be empty.
-func (c *Core) BuildLogReport(ends []LogEnd) LogReport {
+func (c *Core) BuildLogReport(now Instant, ends []LogEnd) LogReport {
+	c.now = now
 	retained := c.getRetainedLog()
 	report := LogReport{
 		Incarnation: c.fence.incarnation, TimeMS: c.getLoggedTimeMS(),
 		End:      LogEnd{Term: retained.term, Index: retained.index, Hashes: c.hashLog(retained), Truncations: c.listTruncations(retained.index)},
-		IsFenced: c.IsFenced(), IsWriting: c.voting.durable != c.last,
+		IsFenced: c.IsFenced(), IsWriting: c.voting.durable != c.last, AcceptanceTerm: c.proposeAcceptanceTerm(),
 	}
 	for index, end := range ends {
 		isReplacedAfter := func(truncation LogEnd) bool {

@@ -11,7 +11,7 @@ import (
 
 func (g *testGroup) fetchLogReports(ends []LogEnd) (reports []LogReport, err error) {
 	for _, m := range g.members {
-		reports = append(reports, m.core.BuildLogReport(ends))
+		reports = append(reports, m.core.BuildLogReport(g.getInstant(), ends))
 	}
 	return reports, nil
 }

@@ -92,8 +92,8 @@ type lossEvidence struct {
 
 	// acceptedTimeMS is the latest time that an accepted loss has given up. reportedTimeMS is the latest in any bound.
 	acceptedTimeMS, reportedTimeMS int64
-	// acceptedTerm is the argument of ObserveAcceptedTerm.
-	acceptedTerm uint64
+	// acceptedTerm is the argument of ObserveAcceptedTerm, and agreedTerm that of SetAgreedTerm.
+	acceptedTerm, agreedTerm uint64
 	// isUpgradeUnfinished is the argument of SetUnfinishedUpgrade.
 	isUpgradeUnfinished bool
 
