@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -21,10 +22,15 @@ func newDayPreviewCommand() *cobra.Command {
 	command.Flags().Var((*decimalFlag)(&request.Limit), "limit", "the `number` of debtors to list for each ledger (default 10)")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
 		response, err := s.api.GetClosePreview(s.ctx, request)
+		if isUnavailable(err) {
+			request.AllowPartial = true
+			response, err = s.api.GetClosePreview(s.ctx, request)
+		}
 		if err != nil {
 			return err
 		}
-		return printResult(s.command, response, func(writer io.Writer) { writeClosePreviews(s, writer, response.Ledgers) })
+		err = printResult(s.command, response, func(writer io.Writer) { writeClosePreviews(s, writer, response.Ledgers) })
+		return cmp.Or(err, newPartialError(response.UnreachableLedgers))
 	})
 	return command
 }

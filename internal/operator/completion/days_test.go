@@ -149,6 +149,7 @@ func TestDayCommandsServeTheOtherLedgersWhileALegWaits(t *testing.T) {
 		}
 	}
 	requirePartial("CLOSED without ledgers [1]", "day", "list")
+	requirePartial("\n2 ", "day", "preview")
 	requirePartial(lostDate+",carol,2,", "day", "statement", "carol")
 	date := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
 	requirePartial("Closed "+date+" on ledgers [2]", "day", "close", date)

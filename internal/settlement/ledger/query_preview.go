@@ -18,12 +18,15 @@ func (l *Ledger) previewClose(query *pb.ClosePreviewQuery, result *pb.LedgerQuer
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d is still loading the debts of a value date that has begun", l.config.ID)
 	}
+	if l.awaitsCompletion {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=%d awaits its lost legs, and takes no part in a close", l.config.ID)
+	}
 	state, excluded := l.captureOpenState(), l.accounts.FindNumber(query.WithoutParticipant)
 	message := &pb.ClosePreview{Ledger: l.config.ID, TimeMs: l.timeMS, Paused: l.isPausedByOperator()}
 	if excluded != compact.None {
 		result.Accounts = []*pb.Account{l.describeAccount(excluded)}
 	}
-	mayMoveCash := query.AcceptsRemainder && l.cashLegs.automaticCount > 0 && !message.Paused && !l.awaitsCompletion
+	mayMoveCash := query.AcceptsRemainder && l.cashLegs.automaticCount > 0 && !message.Paused
 	providerUses := maps.Clone(l.cashLegs.providerUses)
 	return func(history machine.HistoryReader) error {
 		book := preview.NewBook(message, state.accounts.GetCount())

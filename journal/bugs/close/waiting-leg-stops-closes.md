@@ -27,3 +27,5 @@ meanwhile, which had kept `day close` at `BEGUN` during an outage. A new field w
 **Cost.** `day close` first spends the SDK's 15 s of retries, as during an outage.
 
 **Tests.** `TestDayCommandsServeTheOtherLedgersWhileALegWaits` and `TestPartialDayHasThePhaseOfTheActiveLedgers`.
+
+A further test noticed that `day preview` listed such a ledger as if it took part. The ledger now answers a preview with `UNAVAILABLE`, so `allow_partial` names it. The command then prints the others and exits with 1, also during an outage.

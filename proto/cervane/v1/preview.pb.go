@@ -31,7 +31,7 @@ type GetClosePreviewRequest struct {
 	WithoutParticipant string `protobuf:"bytes,2,opt,name=without_participant,json=withoutParticipant,proto3" json:"without_participant,omitempty"`
 	// The number of shortfalls for each ledger: 10 by default, at most 1,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Skip unreachable ledgers, and name them, instead of failing.
+	// Skip the ledgers that are unreachable or await their lost legs, and name them, instead of failing.
 	AllowPartial  bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
