@@ -38,6 +38,23 @@ func (t trade) computeSliceSum(amount int64, fromSlice, toSlice uint32) int64 {
 	return computePaid(toSlice) - computePaid(fromSlice)
 }
 
+// countLeadingSlices returns the number of settled slices that are not in state.LaterSlices.
+func countLeadingSlices(state *pb.Trade) (count uint32) {
+	for _, later := range state.LaterSlices {
+		count += later.ToSlice - later.FromSlice
+	}
+	return state.SettledSliceCount - count
+}
+
+// computeSettledSum returns what a side with amount has paid in the settled slices of state.
+func (t trade) computeSettledSum(amount int64, state *pb.Trade) int64 {
+	sum := t.computeSliceSum(amount, 0, countLeadingSlices(state))
+	for _, later := range state.LaterSlices {
+		sum += t.computeSliceSum(amount, later.FromSlice, later.ToSlice)
+	}
+	return sum
+}
+
 // getCycleAmount returns the amount of the leg of a trade on its lower-numbered ledger, and that of its other leg.
 // For any other swap it returns the one amount and 0.
 func (e *legEvent) getCycleAmount() (amount, secondAmount int64) {
@@ -70,6 +87,9 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 	l.observeConfirmation(key, event)
 	previous, isOpen := l.trades.getValue(key)
 	claimedCount := max(event.SettledSliceCount, event.UnconfirmedSwap.GetToSlice())
+	for _, later := range event.LaterSlices {
+		claimedCount = max(claimedCount, later.ToSlice)
+	}
 	next := trade{
 		firstPayer: hashText(first.GetPayer()), firstAmount: first.GetAmount(), secondAmount: second.GetAmount(), dueAtMS: event.DueAtMs,
 		secondLedger: second.GetLedger(), sliceCount: event.SliceCount, settledCount: claimedCount,
@@ -94,8 +114,9 @@ func (l *ledgerAudit) observeTrade(event *pb.Trade) {
 		defect = "is opened again after it has closed"
 	case isOpen && next != previous:
 		defect = "has other terms or slices than its earlier events and legs"
-	case first.GetPaid() != next.computeSliceSum(next.firstAmount, 0, event.SettledSliceCount) ||
-		second.GetPaid() != next.computeSliceSum(next.secondAmount, 0, event.SettledSliceCount):
+	case len(event.LaterSlices) > 0 && event.PendingSliceCount == 0:
+		defect = "has later_slices without an earlier pending one"
+	case first.GetPaid() != next.computeSettledSum(next.firstAmount, event) || second.GetPaid() != next.computeSettledSum(next.secondAmount, event):
 		defect = "has paid amounts that differ from its settled slices"
 	case event.State == pb.TradeSettled && event.SettledSliceCount != next.sliceCount:
 		defect = "is SETTLED with unpaid slices"

@@ -24,7 +24,7 @@ func (l *ledgerAudit) noteUnconfirmedSwap(key fingerprint, state *pb.Trade, sinc
 
 // observeConfirmation takes each event of the trade with key.
 func (l *ledgerAudit) observeConfirmation(key fingerprint, event *pb.Trade) {
-	if event.SettledSliceCount >= l.unconfirmedSwaps[key].toSlice {
+	if countLeadingSlices(event) >= l.unconfirmedSwaps[key].toSlice {
 		delete(l.unconfirmedSwaps, key)
 	}
 	l.noteUnconfirmedSwap(key, event, l.timeMS)

@@ -461,7 +461,7 @@ func TestMissingTradeLegHoldsItsSlices(t *testing.T) {
 }
 
 // See journal/bugs/moves/trade-settled-before-second-leg.md.
-func TestKnownIssueTradeCountsALegThatWasCompletedOutOfOrder(t *testing.T) {
+func TestTradeCountsALegThatWasCompletedOutOfOrder(t *testing.T) {
 	t.Parallel()
 	f := newMatchedFixture(t)
 	f.acceptLoss(firstTimeoutMS)
@@ -470,11 +470,46 @@ func TestKnownIssueTradeCountsALegThatWasCompletedOutOfOrder(t *testing.T) {
 	f.requireAccepted(finishCompletion)
 	f.expectFunds("bob", 33, 0, 0)
 	query := &pb.TradesQuery{Key: &pb.TradeKey{Party: "bob", Counterparty: "alice", Id: "fx"}}
-	var err error
 	if trade := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: query}}).Trades[0]; trade.SettledSliceCount != 1 {
-		err = fmt.Errorf("settled_slice_count=%d, expected the one paid slice of trade={%v}", trade.SettledSliceCount, trade)
+		t.Errorf("settled_slice_count=%d, expected the one paid slice of trade={%v}", trade.SettledSliceCount, trade)
 	}
-	knownissue.ExpectFailure(t, "settled_slice_count=0,", err)
+}
+
+func (f *fixture) expectPaidSides(firstPaid, secondPaid int64, pendingSliceCount uint32) {
+	f.t.Helper()
+	query := &pb.TradesQuery{Key: &pb.TradeKey{Party: "bob", Counterparty: "alice", Id: "fx"}}
+	trade := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Trades{Trades: query}}).Trades[0]
+	if trade.First.Paid != firstPaid || trade.Second.Paid != secondPaid || trade.PendingSliceCount != pendingSliceCount {
+		f.t.Fatalf("trade={%v}, expected paid=%d and %d, and pending_slice_count=%d", trade, firstPaid, secondPaid, pendingSliceCount)
+	}
+}
+
+// The three slices pay 33, 33 and 34 against 10, 10 and 11.
+func TestTradeHasThePaidAmountsOfItsLegsInEveryOrderOfCompletion(t *testing.T) {
+	t.Parallel()
+	amounts, counterAmounts := []int64{33, 33, 34}, []int64{10, 10, 11}
+	for _, order := range [][]uint32{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for completedBeforePosts := range 3 {
+			f := newFundedFixture(t)
+			f.acceptLoss(firstTimeoutMS)
+			var firstPaid, secondPaid int64
+			var endSlice uint32
+			for index, slice := range order {
+				if index == completedBeforePosts {
+					f.requireAccepted(finishCompletion)
+					f.requireAccepted(buildTradePost("alice"))
+					f.requireAccepted(buildTradePost("bob"))
+					f.expectPaidSides(firstPaid, secondPaid, endSlice-uint32(index))
+				}
+				f.expectCompletion(buildLostLegs(buildSlices(fmt.Sprint("slice-", slice), slice, slice+1, amounts[slice], counterAmounts[slice])), unrefused, false)
+				firstPaid, secondPaid, endSlice = firstPaid+amounts[slice], secondPaid+counterAmounts[slice], max(endSlice, slice+1)
+				if f.restartLedger(); index >= completedBeforePosts {
+					f.expectPaidSides(firstPaid, secondPaid, endSlice-uint32(index+1))
+				}
+			}
+			f.expectTrade(pb.TradeSettled, 3)
+		}
+	}
 }
 
 func TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits(t *testing.T) {
@@ -492,7 +527,8 @@ func TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits(t *testing.T) {
 		for _, post := range posts {
 			f.requireAccepted(post)
 		}
-		f.expectTrade(pb.TradeMatched, 0)
+		f.expectTrade(pb.TradeMatched, 1)
+		f.expectPaidSides(33, 10, 1)
 		f.restartLedger()
 		f.expectCompletion(buildLostLegs(buildSlices("first", 0, 1, 33, 10)), unrefused, false)
 		f.expectTrade(pb.TradeMatched, 2)

@@ -72,8 +72,10 @@ func (l *Ledger) applyTradeLeg(state *swaps.Swap, source *swaps.Leg, purpose *pb
 	// Only a completion proves that the other ledger has paid.
 	isSettled := isClaimed && (cause == causeCompletion || l.version < machine.VersionTradeConfirmations)
 	if isSettled {
-		if l.recordCompletedSlices(key, purpose, max(trade.SettledSliceCount, trade.UnconfirmedSwap.GetToSlice())) {
-			settleSlices(trade, l.extendPaidSlices(key, purpose.ToSlice))
+		if l.recordCompletedSlices(key, purpose, max(countLeadingSlices(trade), trade.UnconfirmedSwap.GetToSlice())) {
+			l.settleSlices(trade, l.extendPaidSlices(key, purpose.ToSlice))
+		} else {
+			l.settleSlices(trade, 0)
 		}
 	} else if isClaimed {
 		trade.UnconfirmedSwap = &pb.UnconfirmedSwap{SubmissionId: strings.Clone(l.swaps.GetSubmissionID(state)), ToSlice: purpose.ToSlice}
@@ -97,24 +99,56 @@ func (l *Ledger) confirmTrade(command *pb.ConfirmTradeCommand) *pb.LedgerResult 
 		return &pb.LedgerResult{Duplicate: true}
 	}
 	trade := proto.CloneOf(existing)
-	settleSlices(trade, l.extendPaidSlices(trades.GetKey(trade), trade.UnconfirmedSwap.ToSlice))
+	l.settleSlices(trade, l.extendPaidSlices(trades.GetKey(trade), trade.UnconfirmedSwap.ToSlice))
 	l.resetPendingSlices(trade)
 	l.updateTrade(trade)
 	return accepted
 }
 
+// getCompletedSlicesKey is that of an element in a trade's linked list of completed slices. Its detail is their end, and its
+// digest the fromSlice of the next element. fromSlice=0 is the list's head, and has no slices.
 func getCompletedSlicesKey(key trades.Key, fromSlice uint32) machine.IDKey {
 	return machine.NewIDKey(idCompletedSlices, key.LowerParty, fmt.Sprint(key.HigherParty, "\x00", key.ID, "\x00", fromSlice))
 }
 
 // recordCompletedSlices reports whether the slices of purpose adjoin the paid ones. Lost legs are completed in the order
-// of their funds, so otherwise it stores them, and they stay pending until the earlier slices are paid.
+// of their funds, so otherwise it stores them for listCompletedSlices.
 func (l *Ledger) recordCompletedSlices(key trades.Key, purpose *pb.LegPurpose, paidSliceCount uint32) (isAdjoining bool) {
 	if purpose.FromSlice <= paidSliceCount || l.version < machine.VersionTradeConfirmations {
 		return true
 	}
-	l.history.PutID(getCompletedSlicesKey(key, purpose.FromSlice), machine.IDRecord{Detail: purpose.ToSlice})
+	if _, isListed := l.history.GetID(getCompletedSlicesKey(key, purpose.FromSlice)); !isListed {
+		head, _ := l.history.GetID(getCompletedSlicesKey(key, 0))
+		l.history.PutID(getCompletedSlicesKey(key, purpose.FromSlice), machine.IDRecord{Detail: purpose.ToSlice, Digest: head.Digest})
+		l.history.PutID(getCompletedSlicesKey(key, 0), machine.IDRecord{Digest: uint64(purpose.FromSlice)})
+	}
 	return false
+}
+
+// listCompletedSlices returns the stored slices of trade that follow a gap after the first leadingCount, in ascending order.
+func (l *Ledger) listCompletedSlices(trade *pb.Trade, leadingCount uint32) (ranges []*pb.SliceRange) {
+	if !l.hasAcceptedLoss() {
+		return nil
+	}
+	key, isVisited := trades.GetKey(trade), map[uint32]bool{}
+	for fromSlice := uint32(0); !isVisited[fromSlice]; {
+		element, _ := l.history.GetID(getCompletedSlicesKey(key, fromSlice))
+		if leadingCount < fromSlice && fromSlice < element.Detail && element.Detail <= trade.SliceCount {
+			ranges = append(ranges, &pb.SliceRange{FromSlice: fromSlice, ToSlice: element.Detail})
+		}
+		isVisited[fromSlice], fromSlice = true, uint32(element.Digest)
+	}
+	slices.SortFunc(ranges, func(left, right *pb.SliceRange) int { return cmp.Compare(left.FromSlice, right.FromSlice) })
+	return ranges
+}
+
+// countLeadingSlices returns the number of slices before the first unsettled one.
+func countLeadingSlices(trade *pb.Trade) uint32 {
+	count := trade.SettledSliceCount
+	for _, later := range trade.LaterSlices {
+		count -= later.ToSlice - later.FromSlice
+	}
+	return count
 }
 
 // extendPaidSlices returns the end of the completed slices that follow toSlice without a gap.
@@ -129,9 +163,13 @@ func (l *Ledger) extendPaidSlices(key trades.Key, toSlice uint32) uint32 {
 	return toSlice
 }
 
-// settleSlices records that both ledgers have paid the slices up to toSlice.
-func settleSlices(trade *pb.Trade, toSlice uint32) {
-	trade.SettledSliceCount = min(max(trade.SettledSliceCount, toSlice), trade.SliceCount)
+// settleSlices records that both ledgers have paid the slices up to toSlice, and the completed ones that follow a gap.
+func (l *Ledger) settleSlices(trade *pb.Trade, toSlice uint32) {
+	trade.SettledSliceCount = min(max(countLeadingSlices(trade), toSlice), trade.SliceCount)
+	trade.LaterSlices = l.listCompletedSlices(trade, trade.SettledSliceCount)
+	for _, later := range trade.LaterSlices {
+		trade.SettledSliceCount += later.ToSlice - later.FromSlice
+	}
 	if trade.UnconfirmedSwap.GetToSlice() <= toSlice {
 		trade.UnconfirmedSwap = nil
 	}
@@ -142,6 +180,9 @@ func (l *Ledger) resetPendingSlices(trade *pb.Trade) {
 	used, _ := l.history.GetID(getTradeIDKey(trades.GetKey(trade)))
 	trade.PendingSliceCount = 0
 	holdSlices(trade, max(uint32(used.Digest), trade.UnconfirmedSwap.GetToSlice()))
+	for _, later := range trade.LaterSlices {
+		holdSlices(trade, later.ToSlice)
+	}
 }
 
 // holdSlices makes the unsettled slices up to toSlice pending, so that no new swap pays them.

@@ -190,7 +190,9 @@ func (l *Ledger) startTrade(trade *pb.Trade, used machine.IDRecord) {
 	if valueDate, _ := swap.ParseDate("value_date", trade.ValueDate); valueDate != 0 {
 		trade.DueAtMs = l.getDueTimeMS(valueDate)
 	}
-	trade.SettledSliceCount = min(used.Detail, trade.SliceCount)
+	if used.Detail != 0 || used.Digest != 0 {
+		l.settleSlices(trade, used.Detail)
+	}
 	holdSlices(trade, uint32(used.Digest))
 }
 
@@ -249,7 +251,10 @@ func getClosedTradeState(used machine.IDRecord) pb.TradeState {
 
 func setPaidAmounts(trade *pb.Trade) {
 	for _, side := range [...]*pb.TradeSide{trade.First, trade.Second} {
-		side.Paid = swap.GetPaidAmount(trade, side, trade.SettledSliceCount)
+		side.Paid = swap.GetPaidAmount(trade, side, countLeadingSlices(trade))
+		for _, later := range trade.LaterSlices {
+			side.Paid += swap.GetPaidAmount(trade, side, later.ToSlice) - swap.GetPaidAmount(trade, side, later.FromSlice)
+		}
 	}
 }
 

@@ -39,6 +39,6 @@ An independent check of a record lost two legs of one trade on its keeper, and h
 Such a leg is still paid, but its slices are stored as a used ID and stay pending until the earlier ones are paid. Refusing it was rejected: `--abandon` would then leave one more cycle split.
 It costs one look-up for each confirmation. `TestCompletedLegSettlesNoEarlierSliceWhoseLegWaits`.
 
-## Still open
-
-A trade counts only the slices before its first unpaid one, so its `paid` omits such a leg, and after `--abandon` for good: `TestKnownIssueTradeCountsALegThatWasCompletedOutOfOrder`. The balances and statements have it.
+The same check then showed that the trade's `paid` omitted such a leg, and after `--abandon` for good, because `settled_slice_count` was both a count and a position.
+The trade now lists those slices in `later_slices`, and counts them. Their used IDs form a linked list, so that a trade that is posted again finds them. Adding them only to a read's answer was rejected, as the events would have lacked them.
+It costs one further look-up for each confirmation on a ledger that has had an accepted loss. `TestTradeCountsALegThatWasCompletedOutOfOrder`, `TestTradeHasThePaidAmountsOfItsLegsInEveryOrderOfCompletion`.

@@ -87,7 +87,7 @@ type TradeSide struct {
 	Payer  string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
 	Ledger uint32                 `protobuf:"varint,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Amount int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	// floor(amount * settled_slice_count / slice_count).
+	// floor(amount * settled_slice_count / slice_count). With later_slices, it is the sum of what each settled slice has paid.
 	Paid int64 `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
 	// True once the payer has posted the trade.
 	IsPosted bool `protobuf:"varint,5,opt,name=is_posted,json=isPosted,proto3" json:"is_posted,omitempty"`
@@ -190,8 +190,11 @@ type Trade struct {
 	ClosedAtMs  int64  `protobuf:"varint,13,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
 	// Set while the ledger of first has paid the pending slices, and has yet to learn that the ledger of second has.
 	UnconfirmedSwap *UnconfirmedSwap `protobuf:"bytes,14,opt,name=unconfirmed_swap,json=unconfirmedSwap,proto3" json:"unconfirmed_swap,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The settled slices that follow an unpaid one, in ascending order. settled_slice_count includes them. Only the
+	// completion of lost legs settles slices out of order.
+	LaterSlices   []*SliceRange `protobuf:"bytes,15,rep,name=later_slices,json=laterSlices,proto3" json:"later_slices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trade) Reset() {
@@ -322,6 +325,66 @@ func (x *Trade) GetUnconfirmedSwap() *UnconfirmedSwap {
 	return nil
 }
 
+func (x *Trade) GetLaterSlices() []*SliceRange {
+	if x != nil {
+		return x.LaterSlices
+	}
+	return nil
+}
+
+// SliceRange has the slices after the first from_slice, through to_slice.
+type SliceRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromSlice     uint32                 `protobuf:"varint,1,opt,name=from_slice,json=fromSlice,proto3" json:"from_slice,omitempty"`
+	ToSlice       uint32                 `protobuf:"varint,2,opt,name=to_slice,json=toSlice,proto3" json:"to_slice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceRange) Reset() {
+	*x = SliceRange{}
+	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceRange) ProtoMessage() {}
+
+func (x *SliceRange) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceRange.ProtoReflect.Descriptor instead.
+func (*SliceRange) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SliceRange) GetFromSlice() uint32 {
+	if x != nil {
+		return x.FromSlice
+	}
+	return 0
+}
+
+func (x *SliceRange) GetToSlice() uint32 {
+	if x != nil {
+		return x.ToSlice
+	}
+	return 0
+}
+
 type UnconfirmedSwap struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
@@ -333,7 +396,7 @@ type UnconfirmedSwap struct {
 
 func (x *UnconfirmedSwap) Reset() {
 	*x = UnconfirmedSwap{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	mi := &file_cervane_v1_trades_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +408,7 @@ func (x *UnconfirmedSwap) String() string {
 func (*UnconfirmedSwap) ProtoMessage() {}
 
 func (x *UnconfirmedSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[2]
+	mi := &file_cervane_v1_trades_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +421,7 @@ func (x *UnconfirmedSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedSwap.ProtoReflect.Descriptor instead.
 func (*UnconfirmedSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnconfirmedSwap) GetSubmissionId() string {
@@ -400,7 +463,7 @@ type PostTradeRequest struct {
 
 func (x *PostTradeRequest) Reset() {
 	*x = PostTradeRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[3]
+	mi := &file_cervane_v1_trades_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +475,7 @@ func (x *PostTradeRequest) String() string {
 func (*PostTradeRequest) ProtoMessage() {}
 
 func (x *PostTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[3]
+	mi := &file_cervane_v1_trades_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +488,7 @@ func (x *PostTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostTradeRequest.ProtoReflect.Descriptor instead.
 func (*PostTradeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PostTradeRequest) GetId() string {
@@ -520,7 +583,7 @@ type TradeKey struct {
 
 func (x *TradeKey) Reset() {
 	*x = TradeKey{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[4]
+	mi := &file_cervane_v1_trades_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +595,7 @@ func (x *TradeKey) String() string {
 func (*TradeKey) ProtoMessage() {}
 
 func (x *TradeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[4]
+	mi := &file_cervane_v1_trades_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +608,7 @@ func (x *TradeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeKey.ProtoReflect.Descriptor instead.
 func (*TradeKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TradeKey) GetLedger() uint32 {
@@ -589,7 +652,7 @@ type CancelTradeRequest struct {
 
 func (x *CancelTradeRequest) Reset() {
 	*x = CancelTradeRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[5]
+	mi := &file_cervane_v1_trades_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +664,7 @@ func (x *CancelTradeRequest) String() string {
 func (*CancelTradeRequest) ProtoMessage() {}
 
 func (x *CancelTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[5]
+	mi := &file_cervane_v1_trades_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +677,7 @@ func (x *CancelTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTradeRequest.ProtoReflect.Descriptor instead.
 func (*CancelTradeRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CancelTradeRequest) GetKey() *TradeKey {
@@ -656,7 +719,7 @@ type ListTradesRequest struct {
 
 func (x *ListTradesRequest) Reset() {
 	*x = ListTradesRequest{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[6]
+	mi := &file_cervane_v1_trades_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +731,7 @@ func (x *ListTradesRequest) String() string {
 func (*ListTradesRequest) ProtoMessage() {}
 
 func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[6]
+	mi := &file_cervane_v1_trades_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +744,7 @@ func (x *ListTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListTradesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTradesRequest) GetLedger() uint32 {
@@ -737,7 +800,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[7]
+	mi := &file_cervane_v1_trades_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +812,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[7]
+	mi := &file_cervane_v1_trades_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +825,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -803,7 +866,7 @@ type TradesQuery struct {
 
 func (x *TradesQuery) Reset() {
 	*x = TradesQuery{}
-	mi := &file_cervane_v1_trades_proto_msgTypes[8]
+	mi := &file_cervane_v1_trades_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +878,7 @@ func (x *TradesQuery) String() string {
 func (*TradesQuery) ProtoMessage() {}
 
 func (x *TradesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_trades_proto_msgTypes[8]
+	mi := &file_cervane_v1_trades_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +891,7 @@ func (x *TradesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradesQuery.ProtoReflect.Descriptor instead.
 func (*TradesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_trades_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TradesQuery) GetKey() *TradeKey {
@@ -892,7 +955,7 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x12\n" +
 	"\x04paid\x18\x04 \x01(\x03R\x04paid\x12\x1b\n" +
 	"\tis_posted\x18\x05 \x01(\bR\bisPosted\x12)\n" +
-	"\x10cancel_requested\x18\x06 \x01(\bR\x0fcancelRequested\"\xa9\x04\n" +
+	"\x10cancel_requested\x18\x06 \x01(\bR\x0fcancelRequested\"\xe4\x04\n" +
 	"\x05Trade\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x05first\x18\x02 \x01(\v2\x15.cervane.v1.TradeSideR\x05first\x12-\n" +
@@ -912,7 +975,13 @@ const file_cervane_v1_trades_proto_rawDesc = "" +
 	"\rmatched_at_ms\x18\f \x01(\x03R\vmatchedAtMs\x12 \n" +
 	"\fclosed_at_ms\x18\r \x01(\x03R\n" +
 	"closedAtMs\x12F\n" +
-	"\x10unconfirmed_swap\x18\x0e \x01(\v2\x1b.cervane.v1.UnconfirmedSwapR\x0funconfirmedSwap\"Q\n" +
+	"\x10unconfirmed_swap\x18\x0e \x01(\v2\x1b.cervane.v1.UnconfirmedSwapR\x0funconfirmedSwap\x129\n" +
+	"\flater_slices\x18\x0f \x03(\v2\x16.cervane.v1.SliceRangeR\vlaterSlices\"F\n" +
+	"\n" +
+	"SliceRange\x12\x1d\n" +
+	"\n" +
+	"from_slice\x18\x01 \x01(\rR\tfromSlice\x12\x19\n" +
+	"\bto_slice\x18\x02 \x01(\rR\atoSlice\"Q\n" +
 	"\x0fUnconfirmedSwap\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bto_slice\x18\x02 \x01(\rR\atoSlice\"\xf6\x02\n" +
@@ -988,34 +1057,36 @@ func file_cervane_v1_trades_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_trades_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_trades_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_trades_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_trades_proto_goTypes = []any{
 	(TradeState)(0),            // 0: cervane.v1.TradeState
 	(*TradeSide)(nil),          // 1: cervane.v1.TradeSide
 	(*Trade)(nil),              // 2: cervane.v1.Trade
-	(*UnconfirmedSwap)(nil),    // 3: cervane.v1.UnconfirmedSwap
-	(*PostTradeRequest)(nil),   // 4: cervane.v1.PostTradeRequest
-	(*TradeKey)(nil),           // 5: cervane.v1.TradeKey
-	(*CancelTradeRequest)(nil), // 6: cervane.v1.CancelTradeRequest
-	(*ListTradesRequest)(nil),  // 7: cervane.v1.ListTradesRequest
-	(*ListTradesResponse)(nil), // 8: cervane.v1.ListTradesResponse
-	(*TradesQuery)(nil),        // 9: cervane.v1.TradesQuery
+	(*SliceRange)(nil),         // 3: cervane.v1.SliceRange
+	(*UnconfirmedSwap)(nil),    // 4: cervane.v1.UnconfirmedSwap
+	(*PostTradeRequest)(nil),   // 5: cervane.v1.PostTradeRequest
+	(*TradeKey)(nil),           // 6: cervane.v1.TradeKey
+	(*CancelTradeRequest)(nil), // 7: cervane.v1.CancelTradeRequest
+	(*ListTradesRequest)(nil),  // 8: cervane.v1.ListTradesRequest
+	(*ListTradesResponse)(nil), // 9: cervane.v1.ListTradesResponse
+	(*TradesQuery)(nil),        // 10: cervane.v1.TradesQuery
 }
 var file_cervane_v1_trades_proto_depIdxs = []int32{
-	1, // 0: cervane.v1.Trade.first:type_name -> cervane.v1.TradeSide
-	1, // 1: cervane.v1.Trade.second:type_name -> cervane.v1.TradeSide
-	0, // 2: cervane.v1.Trade.state:type_name -> cervane.v1.TradeState
-	3, // 3: cervane.v1.Trade.unconfirmed_swap:type_name -> cervane.v1.UnconfirmedSwap
-	5, // 4: cervane.v1.CancelTradeRequest.key:type_name -> cervane.v1.TradeKey
-	0, // 5: cervane.v1.ListTradesRequest.state:type_name -> cervane.v1.TradeState
-	2, // 6: cervane.v1.ListTradesResponse.trades:type_name -> cervane.v1.Trade
-	5, // 7: cervane.v1.TradesQuery.key:type_name -> cervane.v1.TradeKey
-	0, // 8: cervane.v1.TradesQuery.state:type_name -> cervane.v1.TradeState
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: cervane.v1.Trade.first:type_name -> cervane.v1.TradeSide
+	1,  // 1: cervane.v1.Trade.second:type_name -> cervane.v1.TradeSide
+	0,  // 2: cervane.v1.Trade.state:type_name -> cervane.v1.TradeState
+	4,  // 3: cervane.v1.Trade.unconfirmed_swap:type_name -> cervane.v1.UnconfirmedSwap
+	3,  // 4: cervane.v1.Trade.later_slices:type_name -> cervane.v1.SliceRange
+	6,  // 5: cervane.v1.CancelTradeRequest.key:type_name -> cervane.v1.TradeKey
+	0,  // 6: cervane.v1.ListTradesRequest.state:type_name -> cervane.v1.TradeState
+	2,  // 7: cervane.v1.ListTradesResponse.trades:type_name -> cervane.v1.Trade
+	6,  // 8: cervane.v1.TradesQuery.key:type_name -> cervane.v1.TradeKey
+	0,  // 9: cervane.v1.TradesQuery.state:type_name -> cervane.v1.TradeState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_trades_proto_init() }
@@ -1029,7 +1100,7 @@ func file_cervane_v1_trades_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_trades_proto_rawDesc), len(file_cervane_v1_trades_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
