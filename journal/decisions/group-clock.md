@@ -61,7 +61,7 @@ Every input is the same on each replica, because the first to end its survey [de
 So the answers say which clocks continue a voting record, and a record also breaks the tie of an even number of clocks.
 
 Wall clocks that are over 2 s behind the log would stop the group's time, however many agree. They yield to the earliest running group that is not behind it,
-even a single one. The running groups' majority does not yield, because a group with a lead must be able to join them.
+even a single one, unless that is an hour ahead of the log. The running groups' majority does not yield, because a group with a lead must be able to join them.
 
 | Option | Verdict |
 |---|---|

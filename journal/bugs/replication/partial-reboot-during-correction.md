@@ -19,7 +19,12 @@ witnesses' report at once. With a random delay of those reports, the old rule fa
 **Tests.** `TestRebootOfAMinorityDuringACorrectionKeepsTheRecordedTime`, `TestRebootDuringABackwardCorrectionTakesTheTimeOfOneRunningGroup` and
 `TestRecordBreaksATieWithARebootedMember`.
 
+A reading of this fix found that the lead had no bound. A time that would leave a [gap](clock-jump.md) of an hour after the log is now ignored (`TestOneRunningGroupSetsNoTimeBeyondAGap`).
+That costs availability if the group was really down that long: its time stands still until its wall clocks reach the log.
+
 ## Still open
+
+A wrong lead of under an hour is still taken (`TestKnownIssueOneRunningGroupPassesOnNoLead`). A rebooted group does not know how long it was down, so that lead looks like a longer outage during a larger correction.
 
 The model's groups of five showed an older bug, in 3 of 96 seeds with and without this fix. Four rebooted replicas, of which two have clocks up to 30 s slow, start
 without the fifth and take the earlier middle clock. Waiting for the fifth would stop a group whose fifth is dead. The machines' vote could break the tie, but

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -106,10 +107,13 @@ func (c *Core) isRecorded(wallTime time.Duration) bool {
 
 // continueLog returns the first of startTime and the running groups' times, in ascending order, at which the group's time
 // would not stand still. Wall clocks are behind the log after a backward correction, which a running group is still
-// following. It returns startTime if there is none.
+// following. One such group may have a wrong lead, so its time must leave no gap after the log. It returns startTime if there is none.
 func (c *Core) continueLog(startTime time.Duration) time.Duration {
 	for _, offset := range slices.Concat([]time.Duration{startTime - c.now.Monotonic}, c.loss.witnessedTime.groupOffsets) {
 		if candidate := c.now.Monotonic + offset; c.measureLagBehindLogMS(candidate) <= maxEstimateError.Milliseconds() {
+			if machine.GetTimeGapMS(c.getLoggedTimeMS(), c.convertToGroupTimeMS(candidate)) != 0 {
+				break
+			}
 			return candidate
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -352,4 +353,26 @@ func TestGroupWithUncorrectedClocksSuspendsNoSlew(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkLeadOfOneRunningGroup fails if a start with wall clocks 10 s behind the log takes the time of a group with lead.
+func checkLeadOfOneRunningGroup(t *testing.T, lead time.Duration) error {
+	leader, _ := startGroup(t, Config{MemberCount: 3, MaxVersion: machine.VersionTermIDs}).getRoles()
+	c := leader.core
+	loggedTime := time.Duration(c.getLoggedTimeMS()) * time.Millisecond
+	c.loss.witnessedTime.groupOffsets = []time.Duration{loggedTime + lead - c.now.Monotonic}
+	if jump := c.continueLog(loggedTime-10*time.Second) - loggedTime; jump > 0 {
+		return fmt.Errorf("the group's time jumps by %s", jump)
+	}
+	return nil
+}
+
+func TestOneRunningGroupSetsNoTimeBeyondAGap(t *testing.T) {
+	if err := checkLeadOfOneRunningGroup(t, time.Hour); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueOneRunningGroupPassesOnNoLead(t *testing.T) {
+	knownissue.ExpectFailure(t, "jumps by 30m", checkLeadOfOneRunningGroup(t, 30*time.Minute))
 }
