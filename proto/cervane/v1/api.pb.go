@@ -161,8 +161,10 @@ type PostObligationRequest struct {
 	Reference      string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string `protobuf:"bytes,13,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
 	// See Obligation. Neither can be amended.
-	Urgent        bool  `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	DeadlineMs    int64 `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Urgent     bool  `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	DeadlineMs int64 `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// id is a result of resolves_ids. The post also repeats one with this flag that has used other leading zeros since.
+	IsIdResolved  bool `protobuf:"varint,23,opt,name=is_id_resolved,json=isIdResolved,proto3" json:"is_id_resolved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *PostObligationRequest) GetDeadlineMs() int64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *PostObligationRequest) GetIsIdResolved() bool {
+	if x != nil {
+		return x.IsIdResolved
+	}
+	return false
 }
 
 type PostObligationsRequest struct {
@@ -1347,6 +1356,7 @@ type WriteBatchResponse struct {
 	Results []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// With resolves_ids, the ID under which to post each debt: the spelling that its debtor has used on that ledger, also in
 	// a pending approval. Spellings differ in a number's leading zeros, or in a spreadsheet's text formula, as in ="007".
+	// Failing that, it is the ID of an equal debt from which a spreadsheet may have dropped digits, such as 2027.10 for 2027.1.
 	ResolvedIds   []string `protobuf:"bytes,2,rep,name=resolved_ids,json=resolvedIds,proto3" json:"resolved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6593,7 +6603,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x18cervane/v1/backing.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x1ccervane/v1/flat_events.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x18cervane/v1/backing.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x1ccervane/v1/flat_events.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/moves.proto\x1a\x17cervane/v1/trades.proto\x1a\x16cervane/v1/types.proto\"\x86\x03\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6609,7 +6619,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\x12\x16\n" +
 	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
-	"deadlineMs\"\x80\x01\n" +
+	"deadlineMs\x12$\n" +
+	"\x0eis_id_resolved\x18\x17 \x01(\bR\fisIdResolved\"\x80\x01\n" +
 	"\x16PostObligationsRequest\x12C\n" +
 	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\x12!\n" +
 	"\fresolves_ids\x18\x02 \x01(\bR\vresolvesIds\"\xca\x01\n" +

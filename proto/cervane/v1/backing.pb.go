@@ -212,7 +212,7 @@ type Backing struct {
 	// The number of addresses whose first payout was the return of a deposit, from state-machine version 8 on.
 	ReturnAddressCount uint64 `protobuf:"varint,13,opt,name=return_address_count,json=returnAddressCount,proto3" json:"return_address_count,omitempty"`
 	// The incarnation_id of a binding that was no takeover, and followed no restore or accepted loss; 0 once any has started.
-	// Until then the ledger refuses every report whose first incarnation is neither this nor incarnation_id.
+	// Until then the ledger refuses every report whose first incarnation differs from this in its upper 32 bits.
 	FirstIncarnationId uint64 `protobuf:"varint,14,opt,name=first_incarnation_id,json=firstIncarnationId,proto3" json:"first_incarnation_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -1078,7 +1078,8 @@ type ChainEvent struct {
 	BlockHash   string `protobuf:"bytes,3,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
 	// The depositor, the recipient, or the attestor that cast the second vote.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// A deposit has its amount, and the name that its depositor gave.
+	// A deposit has its amount, and the name that its depositor gave. In a ledger's event, address replaces an invalid name if
+	// the deposit was credited under it, after a restore or an accepted loss.
 	Deposit     int64  `protobuf:"varint,5,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	Participant string `protobuf:"bytes,6,opt,name=participant,proto3" json:"participant,omitempty"`
 	// A payout has the sum of all that the vault has paid to address.

@@ -1168,8 +1168,10 @@ type PostCommand struct {
 	CounterpartyId string `protobuf:"bytes,10,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
 	Urgent         bool   `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	DeadlineMs     int64  `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See PostObligationRequest. It is not compared when the ID is reused.
+	IsIdResolved  bool `protobuf:"varint,23,opt,name=is_id_resolved,json=isIdResolved,proto3" json:"is_id_resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PostCommand) Reset() {
@@ -1284,6 +1286,13 @@ func (x *PostCommand) GetDeadlineMs() int64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *PostCommand) GetIsIdResolved() bool {
+	if x != nil {
+		return x.IsIdResolved
+	}
+	return false
 }
 
 // A request_id is scoped to the participant that acts. Its first result, a rejection included, is final.
@@ -6937,7 +6946,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
 	"withdrawal\x121\n" +
-	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\"\xef\x02\n" +
+	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\"\x95\x03\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -6953,7 +6962,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tR\x0ecounterpartyId\x12\x16\n" +
 	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
-	"deadlineMs\"\xde\x01\n" +
+	"deadlineMs\x12$\n" +
+	"\x0eis_id_resolved\x18\x17 \x01(\bR\fisIdResolved\"\xde\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +

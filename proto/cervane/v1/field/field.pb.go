@@ -408,6 +408,7 @@ const (
 	PostObligationRequestCounterpartyID = 13
 	PostObligationRequestUrgent         = 21
 	PostObligationRequestDeadlineMS     = 22
+	PostObligationRequestIsIDResolved   = 23
 )
 
 // The fields of WriteBatchResponse.
