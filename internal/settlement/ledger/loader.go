@@ -50,7 +50,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.deferred.AttachRows(target.deferred.GetRows())
 	l.deferred.LoadRanking(header.FirstUnranked)
-	if err := l.deferred.LoadDayCounts(header.DeferredDayCounts); err != nil {
+	if err := l.deferred.LoadDayCounts(header.DeferredDayCounts, header.DeferredRecordBytes); err != nil {
 		return nil, err
 	}
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)

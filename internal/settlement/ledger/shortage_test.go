@@ -142,6 +142,35 @@ func TestEstimateOfAReleaseFollowsTheDayWithTheMostDebts(t *testing.T) {
 	expectEstimate("the last release", 0)
 }
 
+func TestEstimateOfAReleaseFollowsThePresentDebts(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.postForDate(10, 1000)
+	_, expectedBytes := f.ledger.EstimateRelease()
+	expectEstimate := func(step string, toleranceBytes int64) {
+		t.Helper()
+		if _, byteCount := f.ledger.EstimateRelease(); byteCount < expectedBytes || byteCount > expectedBytes+toleranceBytes {
+			t.Errorf("after %s: byte_count=%d, expected %d to %d", step, byteCount, expectedBytes, expectedBytes+toleranceBytes)
+		}
+	}
+	f.restartLedger()
+	expectEstimate("a restart", 0)
+	postLongDebt := func(id string, valueDate uint32) {
+		f.requireAccepted(&pb.PostCommand{
+			Debtor: "alice", Id: id, Creditor: "bob", Amount: 1, ValueDate: valueDate, Reference: strings.Repeat("r", wire.MaxReferenceBytes),
+		})
+	}
+	postLongDebt("first", 9)
+	expectEstimate("one long debt", expectedBytes/50)
+	for number := range 100 {
+		postLongDebt(fmt.Sprint("released", number), 9)
+		postLongDebt(fmt.Sprint("cancelled", number), 11)
+		f.requireAccepted(&pb.CancelObligationCommand{RequestId: fmt.Sprint("cancel", number), Debtor: "alice", Id: fmt.Sprint("cancelled", number)})
+	}
+	f.advanceTo(9 * swap.DayMS)
+	expectEstimate("the removal of the long debts", 0)
+}
+
 func TestFutureShortageRefusesOnlyDebtsForTheDaysWithTheMostDebts(t *testing.T) {
 	t.Parallel()
 	for version, refusal := range map[uint8]pb.ErrorCode{

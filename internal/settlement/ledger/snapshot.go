@@ -100,6 +100,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		FirstQualifiedIdCursor:  l.firstQualifiedIDCursor,
 		FirstUnranked:           l.deferred.EncodeRanking(),
 		DeferredDayCounts:       l.deferred.EncodeDayCounts(),
+		DeferredRecordBytes:     l.deferred.GetRecordBytes(),
 		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),

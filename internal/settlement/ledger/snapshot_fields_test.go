@@ -49,7 +49,7 @@ var unstoredFields = []string{
 	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
 	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions", "Ledger.pendingAttempts",
 	"obligationTable.reloadedOrder", "obligationTable.reloadedCount", "obligationTable.compactedSequence",
-	"Table.count", "Table.maxDebtCount", "dayCounts.peakDayCount",
+	"Table.count", "Table.maxDebtCount", "dayCounts.peakDayCount", "dayCounts.totalCount",
 	"Table.totals", "totals.overdueLegCount",
 	"cashLegState.automaticCount", "cashLegState.alwaysCount",
 	// cash_leg_test.go restarts a ledger that has trades.

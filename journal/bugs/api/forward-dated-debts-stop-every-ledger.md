@@ -16,3 +16,10 @@ The gateway sets it only for a ledger that needs more than an equal share of a m
 **Cost.** 16 KiB in a replica with deferred debts, and about 4 KiB in its snapshot. A batch with the flag gives the finders no hints. The time was not measured.
 The estimate assumes that a day's debts close before the next days' arrive. Those that stay open count as present memory, which refuses new debts but no release.
 Debts that version 7 deferred are not counted, and an amendment may still move a debt to the busiest day.
+
+## The size of a debt after a restart
+
+An independent test of shortages restarted a ledger with 150,000 short debts, and posted one long one. The ledger then refused short debts for that date.
+The estimate used the mean size of the debts that the process had added, so it could also miss a true shortage after a restart.
+The snapshot now has the total size of the counted debts, and a removal subtracts its own. That costs one field and two additions for each debt, which is nothing measurable.
+`TestEstimateOfAReleaseFollowsThePresentDebts` shows it.

@@ -16,6 +16,8 @@ type dayCounts struct {
 	// countByDay is nil while peakDayCount is 0.
 	countByDay   []uint32
 	peakDayCount uint32
+	// The totalCount counted obligations have records of recordBytes.
+	totalCount, recordBytes int64
 }
 
 func getDayIndex(dueAtMS int64) int { return int(uint64(dueAtMS/swap.DayMS) % dayCountLength) }
@@ -27,6 +29,7 @@ func (c *dayCounts) addShares(shares []share) {
 	for _, added := range shares {
 		count := &c.countByDay[getDayIndex(added.dueAtMS)]
 		*count++
+		c.totalCount, c.recordBytes = c.totalCount+1, c.recordBytes+int64(added.recordBytes)
 		c.peakDayCount = max(c.peakDayCount, *count)
 	}
 }
@@ -40,6 +43,7 @@ func (c *dayCounts) removeShares(shares []share) {
 		if count := &c.countByDay[getDayIndex(removed.dueAtMS)]; *count > 0 {
 			isPeakChanged = isPeakChanged || *count == c.peakDayCount
 			*count--
+			c.totalCount, c.recordBytes = c.totalCount-1, max(c.recordBytes-int64(removed.recordBytes), 0)
 		}
 	}
 	if isPeakChanged {
@@ -49,7 +53,7 @@ func (c *dayCounts) removeShares(shares []share) {
 
 func (c *dayCounts) updatePeak() {
 	if c.peakDayCount = slices.Max(c.countByDay); c.peakDayCount == 0 {
-		c.countByDay = nil
+		*c = dayCounts{}
 	}
 }
 
@@ -64,17 +68,26 @@ func (t *Table) GetDayCount(dueAtMS int64) int {
 	return int(t.days.countByDay[getDayIndex(dueAtMS)])
 }
 
-// EncodeDayCounts returns the argument of LoadDayCounts.
+// GetRecordBytes returns the size of the obligations in the days' counts.
+func (t *Table) GetRecordBytes() int64 { return t.days.recordBytes }
+
+// GetMeanStoredBytes returns the mean size of the obligations in the days' counts, or 0.
+func (t *Table) GetMeanStoredBytes() int64 { return t.days.recordBytes / max(t.days.totalCount, 1) }
+
+// EncodeDayCounts returns the counts for LoadDayCounts.
 func (t *Table) EncodeDayCounts() []uint32 { return slices.Clone(t.days.countByDay) }
 
-// LoadDayCounts sets the counts of an empty table.
-func (t *Table) LoadDayCounts(counts []uint32) error {
+// LoadDayCounts sets the counts of an empty table, and its GetRecordBytes.
+func (t *Table) LoadDayCounts(counts []uint32, recordBytes int64) error {
 	if len(counts) == 0 {
 		return nil
 	} else if len(counts) != dayCountLength {
 		return fmt.Errorf("deferred_day_counts has length=%d, expected %d", len(counts), dayCountLength)
 	}
-	t.days.countByDay = slices.Clone(counts)
+	t.days = dayCounts{countByDay: slices.Clone(counts), recordBytes: recordBytes}
+	for _, count := range counts {
+		t.days.totalCount += int64(count)
+	}
 	t.days.updatePeak()
 	return nil
 }

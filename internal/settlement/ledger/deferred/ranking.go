@@ -42,7 +42,7 @@ func (t *Table) FindUnranked(maxRowCount, maxFoundCount int) (found []*Obligatio
 		}
 		var stored debts.Stored
 		if stored, err = debts.DecodeStored(bytes.Clone(row.Value), row.Key.Low); err == nil && stored.HasUrgentAttribute() {
-			found = append(found, &Obligation{Stored: stored, DueAtMS: row.ExpiryMS})
+			found = append(found, &Obligation{Stored: stored, DueAtMS: row.ExpiryMS, recordBytes: len(row.Value)})
 		}
 		return err == nil
 	})

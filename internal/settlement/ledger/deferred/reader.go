@@ -15,7 +15,8 @@ type Obligation struct {
 	debts.Stored
 	DueAtMS int64
 	// isUrgent is the argument of AddObligation.
-	isUrgent bool
+	isUrgent    bool
+	recordBytes int
 }
 
 // Reader reads one state of a Table. The zero value is empty.
@@ -73,7 +74,7 @@ func (r Reader) readObligation(source position) (*Obligation, error) {
 	if err != nil {
 		return nil, &DecodingError{err}
 	}
-	return &Obligation{Stored: stored, DueAtMS: source.dueAtMS, isUrgent: source.precedesRoutine()}, nil
+	return &Obligation{Stored: stored, DueAtMS: source.dueAtMS, isUrgent: source.precedesRoutine(), recordBytes: len(row.Value)}, nil
 }
 
 // DecodingError reports a row that the store has returned as it was written, and that cannot be decoded.

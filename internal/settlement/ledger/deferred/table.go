@@ -65,8 +65,6 @@ type buffers struct {
 	// additions has nil for a partition without an unfinished call of AddObligation.
 	additions  [debts.PartitionCount]*addition
 	prefetcher compact.Prefetcher
-	// addedCount obligations since the table was loaded have had records of addedBytes.
-	addedCount, addedBytes int64
 }
 
 // addition is what AddObligation has collected. values holds the values of rows.
@@ -74,8 +72,6 @@ type addition struct {
 	rows   []machine.Row
 	values []byte
 	shares []share
-	// recordBytes is the size of the obligations' encodings.
-	recordBytes int
 }
 
 // removal is what TakeDue has collected. obligations alias values.
@@ -107,9 +103,6 @@ func (t *Table) GetOccupiedRows() machine.RowStore {
 // GetCount returns the number of deferred obligations.
 func (t *Table) GetCount() int { return t.count }
 
-// GetMeanStoredBytes returns the mean size of the obligations that were added since the table was loaded, or 0.
-func (t *Table) GetMeanStoredBytes() int64 { return t.addedBytes / max(t.addedCount, 1) }
-
 // MayHaveDue is false if no deferred obligation is due at timeMS. It is exact after TakeDue with that time.
 func (t *Table) MayHaveDue(timeMS int64) bool { return t.count > 0 && t.next.dueAtMS <= timeMS }
 
@@ -124,7 +117,6 @@ func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 		t.additions[partition] = additionPool.Get().(*addition)
 	}
 	target, record, attributes := t.additions[partition], source.GetRecord(), source.GetAttributes()
-	target.shares = append(target.shares, describeShare(record, attributes.DueAtMS))
 	stored := buildPosition(attributes.DueAtMS, record.GetSequence(), isUrgent)
 	keys := listRowKeys(source.GetKey(), record, stored)
 	addRow := func(key machine.RowKey, values []byte) {
@@ -132,7 +124,7 @@ func (t *Table) AddObligation(partition int, source debts.Ref, isUrgent bool) {
 		target.values = values
 	}
 	addRow(keys.record, source.AppendStored(target.values))
-	target.recordBytes += len(target.rows[len(target.rows)-1].Value)
+	target.shares = append(target.shares, describeShare(record, attributes.DueAtMS, len(target.rows[len(target.rows)-1].Value)))
 	addRow(keys.id, binary.AppendUvarint(target.values, stored.sequence))
 	added := &target.shares[len(target.shares)-1]
 	entry := Entry{
@@ -162,7 +154,6 @@ func (t *Table) FinishAdding(countsDays bool) {
 			t.days.addShares(source.shares)
 		}
 		t.rows.PutRows(source.rows)
-		t.addedCount, t.addedBytes, source.recordBytes = t.addedCount+int64(len(source.shares)), t.addedBytes+int64(source.recordBytes), 0
 		source.rows, source.values, source.shares = source.rows[:0], source.values[:0], source.shares[:0]
 		additionPool.Put(source)
 		t.additions[partition] = nil
@@ -171,7 +162,7 @@ func (t *Table) FinishAdding(countsDays bool) {
 
 // RemoveObligation deletes a result of Reader.FindObligation with key.
 func (t *Table) RemoveObligation(key machine.IDKey, found *Obligation) {
-	t.removeShares([]share{describeShare(&found.Obligation, found.DueAtMS)})
+	t.removeShares([]share{describeShare(&found.Obligation, found.DueAtMS, found.recordBytes)})
 	keys := listRowKeys(key, &found.Obligation, buildPosition(found.DueAtMS, found.GetSequence(), found.isUrgent))
 	var deletions []machine.Row
 	for _, deleted := range [...]machine.RowKey{keys.record, keys.id, keys.ledgerList, keys.partyLists[0], keys.partyLists[1]} {
@@ -196,7 +187,7 @@ func (t *Table) TakeDue(timeMS int64, maxCount int, release func([]debts.Stored)
 		taken.values = append(taken.values, row.Value...)
 		added := compact.ExtendList(&taken.obligations)
 		*added, err = debts.DecodeStored(taken.values[len(taken.values)-len(row.Value):], row.Key.Low&^urgentBit)
-		taken.shares = append(taken.shares, describeShare(&added.Obligation, row.ExpiryMS))
+		taken.shares = append(taken.shares, describeShare(&added.Obligation, row.ExpiryMS, len(row.Value)))
 		return err == nil
 	})
 	if err != nil {

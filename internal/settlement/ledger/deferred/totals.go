@@ -67,16 +67,17 @@ func (t *Table) modifyTotals(number int32) *Totals {
 // share is what one obligation adds to the totals.
 type share struct {
 	// parties is indexed by side.
-	parties   [debts.SideCount]int32
-	unsettled int64
-	dueAtMS   int64
-	isHeld    bool
+	parties     [debts.SideCount]int32
+	unsettled   int64
+	dueAtMS     int64
+	recordBytes int32
+	isHeld      bool
 }
 
-func describeShare(source *debts.Obligation, dueAtMS int64) share {
+func describeShare(source *debts.Obligation, dueAtMS int64, recordBytes int) share {
 	return share{
 		parties: [...]int32{source.GetDebtor(), source.GetCreditor()}, unsettled: source.GetAmount() - source.GetSettled(),
-		isHeld: source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor), dueAtMS: dueAtMS,
+		isHeld: source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor), dueAtMS: dueAtMS, recordBytes: int32(recordBytes),
 	}
 }
 
