@@ -49,6 +49,7 @@ func newClusterStatusCommand() *cobra.Command {
 		Short: "Show each node's readiness, leadership and resource use",
 		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release,\n" +
 			"every group is attached to its log archive, and the ledgers' clocks are close enough for cycles.\n" +
+			"Without --wait, it is also 1 while a shortage refuses writes.\n" +
 			"Below the table follow each node that is short of memory or disk space, the writes that are refused for that,\n" +
 			"and each loss of data that an operator has accepted.",
 		Args: cobra.NoArgs,
@@ -93,7 +94,12 @@ func newClusterStatusCommand() *cobra.Command {
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
 		}
-		return errors.Join(detachmentErr, access.WaitForClockAgreement(command.Context(), time.Until(deadline)),
+		// A script that waits after a restart must go on during a shortage, which restarts can end.
+		var refusalErr error
+		if waitTimeout == 0 && slices.ContainsFunc(rows, func(row nodeRow) bool { return len(row.WriteRefusals) > 0 }) {
+			refusalErr = errors.New("writes are refused because of a shortage")
+		}
+		return errors.Join(detachmentErr, refusalErr, access.WaitForClockAgreement(command.Context(), time.Until(deadline)),
 			reportUpgrade(command, access.GetUpgradeState(command.Context())))
 	})
 	return command

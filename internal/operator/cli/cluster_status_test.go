@@ -68,9 +68,10 @@ func TestStatusNamesShortNodesAndRefusedWrites(t *testing.T) {
 	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
 	waitForOutput := func(expected string, isRefusalExpected bool) {
 		clustertest.WaitUntil(t, func() error {
-			_, output := runClusterStatus(started.ClusterFile)
-			if !strings.Contains(output, expected) || strings.Contains(output, "Writes are refused") != isRefusalExpected {
-				return fmt.Errorf("output=%q, expected %q and is_refusal_expected=%t", output, expected, isRefusalExpected)
+			exitStatus, output := runClusterStatus(started.ClusterFile)
+			if !strings.Contains(output, expected) || strings.Contains(output, "Writes are refused") != isRefusalExpected ||
+				(exitStatus != 0) != isRefusalExpected {
+				return fmt.Errorf("exit_status=%d and output=%q, expected %q and is_refusal_expected=%t", exitStatus, output, expected, isRefusalExpected)
 			}
 			return nil
 		})
@@ -82,6 +83,9 @@ func TestStatusNamesShortNodesAndRefusedWrites(t *testing.T) {
 	replicaID := config.NodeID{Role: config.RoleLedger, Group: 2, Member: 1}
 	started.SetAvailableMemory(replicaID, 100)
 	waitForOutput("ledgers=[2] refuse new debts, trades and accounts, because node=ledger-2-1 is short of resource=memory", true)
+	if exitStatus, output := runClusterStatus(started.ClusterFile, "--wait", "1m"); exitStatus != 0 {
+		t.Errorf("with --wait, exit_status=%d and output=%q, expected 0", exitStatus, output)
+	}
 	started.SetAvailableMemory(replicaID, 7000)
 	waitForOutput("is short of memory", false)
 }

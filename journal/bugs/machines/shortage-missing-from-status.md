@@ -12,3 +12,8 @@ No write stops for an archive, [by design](../../decisions/resource-shortage.md)
 **Tests.** `TestStatusNamesShortNodesAndRefusedWrites`, `TestShortArchiveIsReportedAndFullMachineGetsNoNode`.
 
 **Cost.** Two `statfs` calls a second in each archive.
+
+## The exit status
+
+The command still exited with 0 while writes were refused, although it fails for a clock skew that refuses cycles. It now exits with 1 then, but not for a short node that stops no write.
+`--wait` is exempt: scripts run it between the restarts of an upgrade, and a restart is what returns a process's memory. The same test checks both. It costs nothing, because the status already had the refusals.
