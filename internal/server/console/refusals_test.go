@@ -62,6 +62,26 @@ func TestCertainRefusalIsNoUnknownResult(t *testing.T) {
 	})
 }
 
+func TestRaisedRetentionMakesNoOldWriteRepeatable(t *testing.T) {
+	c, _ := startFundingTest(t)
+	c.openWithToken(t, c.cluster.IssueParticipantToken("mill"), "/")
+	c.waitForText(t, `mill`)
+	c.interceptCalls(t, "MoveFunds", dropRequest)
+	evaluateScript[bool](t, c.browser, `Promise.all(['writes', 'session'].map((name) => import(new URL(name + '.js',
+		document.querySelector('script[type=module]').src)))).then(async ([writes, {session}]) => {
+			session.network.retentionMs = 60_000;
+			const retries = new AbortController();
+			await writes.executeWrite('page', {method: 'MoveFunds', fields: {}, startedAtMs: Date.now()}, retries.signal, () => retries.abort());
+			session.network.retentionMs = 3_600_000;
+			const write = writes.loadUnfinishedWrite('page');
+			window.repeatability = String([0, 120_000].map((ageMs) => writes.isRepeatable({...write, startedAtMs: Date.now() - ageMs})));
+		}) && true`)
+	c.waitForScript(t, `window.repeatability !== undefined`)
+	if actual := evaluateScript[string](t, c.browser, `repeatability`); actual != "true,false" {
+		t.Errorf("is_repeatable=%s within and beyond the earlier retention, expected true,false", actual)
+	}
+}
+
 func TestConsentSaysWhatMayBeWrittenOff(t *testing.T) {
 	c, _ := startFundingTest(t)
 	ctx := t.Context()

@@ -12,3 +12,10 @@ A group of release 0.5.0 reports none, so the setting still stands in for it.
 **Cost.** One `GetClusterStatus` for the default period, and one for each stream that skips records. While a group does not answer, each takes the probe's timeout. That was not measured.
 
 **Test.** `audit_raised_retention.txtar`.
+
+## The same mistake elsewhere
+
+| Use of the present setting | Result |
+|---|---|
+| The console offered "Send it again" for a write younger than it. | If `id_retention` had been short too, the request ID could have expired, and the write would apply twice. A stored write now keeps the shortest retention of its attempts, at no measurable cost: `TestRaisedRetentionMakesNoOldWriteRepeatable`. |
+| A gateway sends the actions of machines' changes and of revocations again if they are younger than it. | An expired action can be listed again. It is true, has its original time, and appears once, because its key depends only on it. Unchanged. |

@@ -11,6 +11,7 @@ import {session} from './session.js';
  * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation' | PageMethod} method
  * @property {Partial<Record<TextField, string>> & {release?: boolean, ledger?: number}} fields
  * @property {number} startedAtMs
+ * @property {number} [retentionMs] The shortest retention of its attempts. A raised one restores no expired request ID.
  * @property {string} [description]
  * @property {string} [tokenId] The token of all its attempts, or '' if they had several.
  * @property {number} [attemptCount]
@@ -48,9 +49,14 @@ export function listUnfinishedWriteKeys() {
     .map(([, , ledger, debtor, id]) => ({ledger, debtor, id}));
 }
 
+/** @param {Write} write */
+function getRetentionMs(write) {
+  return Math.min(write.retentionMs ?? Infinity, session.network.retentionMs);
+}
+
 /** Reports whether the ledger still has the request ID of write, which it keeps with its history. @param {Write} write */
 export function isRepeatable(write) {
-  return Date.now() - write.startedAtMs < session.network.retentionMs;
+  return Date.now() - write.startedAtMs < getRetentionMs(write);
 }
 
 /**
@@ -66,6 +72,7 @@ export async function executeWrite(key, write, signal, handleRetry) {
   const [token, deadlineMs] = [getToken(), Date.now() + RETRY_TIMEOUT_MS];
   write.tokenId = !write.attemptCount || write.tokenId === session.identity.tokenId ? session.identity.tokenId : '';
   while (!signal.aborted && Date.now() < deadlineMs && getToken() === token && isRepeatable(write)) {
+    write.retentionMs = getRetentionMs(write);
     write.attemptCount = (write.attemptCount ?? 0) + 1;
     sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
     try {
