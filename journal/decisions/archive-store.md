@@ -30,4 +30,4 @@ Deleting segments in the middle would avoid that, but a segment's valid size is 
 - **Chains were numbered by group.** A group that moves to another archive and back would use a number again, and a backup would
   pair an old snapshot with a new chain. The numbers now belong to the archive.
 - **A damaged sealed file was noticed only by a rebuild,** when it is too late. A backup reads every file once, and reports damage
-  to the store, which asks every group for a snapshot. Without a backup, and after that one reading, nothing scrubs the files.
+  to the store, which asks every group for a snapshot. A [scrub](../bugs/replication/cold-damage.md#the-log-archive) does the same daily.

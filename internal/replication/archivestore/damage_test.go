@@ -80,6 +80,28 @@ func TestDamagedHeaderFailsNoCopy(t *testing.T) {
 	}
 }
 
+func TestVerifyFileReportsADamagedSegmentUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewMem()
+	store := openStore(t, fileSystem, "a")
+	appendBatches(t, store, "a", 1)
+	names := store.ListNeededFiles()
+	if len(names) != 1 {
+		t.Fatalf("names=%v, expected one segment", names)
+	}
+	require.NoError(t, store.VerifyFile(names[0], io.Discard))
+	flipBitOfFirstSegment(t, fileSystem, len(readFirstSegment(t, fileSystem))-1)
+	requireError(t, store.VerifyFile(names[0], io.Discard), storage.ErrCorrupt)
+	if state := store.GetGroup("a"); !state.IsDamaged || !state.NeedsSnapshot {
+		t.Errorf("state=%+v, expected a request for a snapshot", state)
+	}
+	require.NoError(t, saveSnapshot(t, store, "a", 5))
+	for _, name := range append(store.ListNeededFiles(), names...) {
+		require.NoError(t, store.VerifyFile(name, io.Discard))
+	}
+	requireCopy(t, store, "a", 5, 5)
+}
+
 func TestRepeatedReportOfDamageAsksForOneSnapshot(t *testing.T) {
 	t.Parallel()
 	store := openStore(t, vfs.NewMem(), "a")

@@ -221,7 +221,7 @@ func (c *Config) validateAndFillDefaults() error {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, defaultElectionTimeout)
 	c.Retention = cmp.Or(c.Retention, defaultRetention)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
-	c.ScrubPeriod = cmp.Or(c.ScrubPeriod, defaultScrubPeriod)
+	c.ScrubPeriod = cmp.Or(c.ScrubPeriod, storage.DefaultScrubPeriod)
 	c.Successors = cmp.Or[Successors](c.Successors, noSuccessors{})
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

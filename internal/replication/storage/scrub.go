@@ -1,11 +1,52 @@
 package storage
 
 import (
+	"context"
 	"io"
+	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
+
+const (
+	// DefaultScrubPeriod is the usual period of RunScrub.
+	DefaultScrubPeriod = 24 * time.Hour
+	// The first pass begins after 1/scrubDelayDivisor of the period.
+	scrubDelayDivisor = 24
+	// A scrub pauses for scrubPause after each scrubStepBytes, which gives at most 8 MiB/s.
+	scrubStepBytes, scrubPause = 1 << 20, 125 * time.Millisecond
+)
+
+// scrubPacer is a writer that only takes time.
+type scrubPacer struct {
+	ctx          context.Context
+	pendingBytes int
+}
+
+func (p *scrubPacer) Write(frame []byte) (int, error) {
+	for p.pendingBytes += len(frame); p.pendingBytes >= scrubStepBytes; p.pendingBytes -= scrubStepBytes {
+		wait.SleepUnlessDone(p.ctx, scrubPause)
+	}
+	return len(frame), p.ctx.Err()
+}
+
+// RunScrub passes each result of listFiles to verifyFile once in each period, until ctx ends. verifyFile writes what it reads
+// to pacer. Each pass has a random order, because a restart would otherwise always omit the same files.
+func RunScrub[File any](ctx context.Context, period time.Duration, listFiles func() []File, verifyFile func(file File, pacer io.Writer)) {
+	pacer := &scrubPacer{ctx: ctx}
+	for wait.SleepUnlessDone(ctx, period/scrubDelayDivisor) {
+		files := listFiles()
+		for _, index := range rand.Perm(len(files)) {
+			verifyFile(files[index], pacer)
+			if !wait.SleepUnlessDone(ctx, period/time.Duration(len(files))) {
+				return
+			}
+		}
+	}
+}
 
 // ListSnapshotFiles returns the numbers of the latest snapshot's files, in ascending order.
 func (s *Store) ListSnapshotFiles() (numbers []uint64) {

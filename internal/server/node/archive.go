@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,10 +61,23 @@ func startArchive(e *Environment) error {
 		}
 		return err
 	})
+	e.Go("scrub", func(ctx context.Context) error {
+		scrubArchive(ctx, store, e.Logger)
+		return nil
+	})
 	e.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "cervane_archive_size_bytes", Help: "Size of the log archive's entries and snapshots."},
 		func() float64 { return float64(store.GetSizeBytes()) }))
 	return nil
+}
+
+// scrubArchive has the groups replace damaged files before a rebuild needs them. It returns when ctx ends.
+func scrubArchive(ctx context.Context, store *archivestore.Store, logger *slog.Logger) {
+	storage.RunScrub(ctx, storage.DefaultScrubPeriod, store.ListNeededFiles, func(name string, pacer io.Writer) {
+		if err := store.VerifyFile(name, pacer); err != nil && ctx.Err() == nil {
+			logger.Error("the scrub cannot read a file", "error", err)
+		}
+	})
 }
 
 // removeMovedGroups drops the chains of other archives' groups that have had no entry since idleSince. Such a chain would

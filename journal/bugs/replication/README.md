@@ -10,7 +10,7 @@
 - [A shard's leader stayed on a machine that was too slow for its driver](busy-driver.md)
 - [A short jump of two clocks destroyed history](clock-jump.md) (known issue)
 - [A step of most clocks fired timeouts early](clock-step-fires-timeouts.md) (known issue)
-- [Damage in cold history showed only when it was read](cold-damage.md) (known issue)
+- [Damage in cold history showed only when it was read](cold-damage.md)
 - [Only a shard's leader knew of a ledger's commit](commit-seen-by-shard-leader.md)
 - [One of two concurrent acceptances failed with a false error](concurrent-acceptance.md)
 - [A crash just after an acceptance fenced a group of one again](crash-after-acceptance.md)

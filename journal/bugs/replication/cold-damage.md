@@ -15,6 +15,13 @@ nobody has needed those bytes yet, so a group of one, or one with a replica down
 
 **Test.** `TestScrubReplacesDamagedFilesOnceEveryPeerServes`.
 
-## Still open
+## The log archive
 
-Nothing scrubs a [log archive](../../decisions/archive-store.md).
+A [log archive](../../decisions/archive-store.md) runs the same loop over the segments and snapshots that a chain needs. Damage has the effect that a backup's read already had:
+each group that needs the file sends a new snapshot. The scrub opens no checkpoint, because that would keep every later segment for the hours that a large snapshot takes. It ignores an error if the file has been superseded meanwhile.
+
+With the period patched to 3 s, a real archive found four overwritten bytes, and had replaced that segment within 20 s.
+
+**Cost.** Up to 8 MiB/s of reads for each archive, which was not measured.
+
+**Tests.** `TestScrubFindsADamagedSnapshotOfTheArchive`, `TestVerifyFileReportsADamagedSegmentUntilItIsReplaced`.
