@@ -1,12 +1,14 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,6 +172,43 @@ func TestStateJustBeforeAnAddedLedgerIsRestored(t *testing.T) {
 	if account, err := api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}); account.GetBalance() != 100 {
 		t.Errorf("account={%v} with error=%v, expected balance=100", account, err)
 	}
+}
+
+func TestBackupOfThePreviousReleaseNeedsARetentionOnlyInTheLocationOfAnother(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	location := objectstore.Location{Address: t.TempDir()}
+	enableBackup(t, started.Access, location)
+	waitForCut(t, started.Access)
+	settings, err := config.LoadBackup(started.GetCredentialsDirectory())
+	requireNoError(t, err)
+	// The archive starts again with a descriptor of release 0.5.0, which has no retention.
+	restartWithOldDescriptor := func() {
+		defer started.StopProcess(config.BackupArchiveID, true)()
+		path := filepath.Join(location.Address, "backup.json")
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("retention_ns"), []byte("unknown")), 0o600))
+		requireNoError(t, settings.Save(started.GetCredentialsDirectory()))
+		requireNoError(t, started.PublishBackupFiles(t.Context()))
+	}
+	omitted := recovery.OmittedOptions{Retention: true}
+
+	restartWithOldDescriptor()
+	clustertest.WaitUntil(t, func() error {
+		if _, err := recovery.WaitForBackup(t.Context(), started.Access, 0); err == nil || !strings.Contains(err.Error(), "no state is deleted") {
+			return fmt.Errorf("error=%w, expected an unknown retention", err)
+		}
+		return nil
+	})
+	requireErrorContaining(t, recovery.ConfigureBackup(t.Context(), started.Access, &settings, omitted), "pass --retention")
+	enableBackup(t, started.Access, location)
+	waitForCut(t, started.Access)
+
+	settings.HasUnrecordedRetention = true
+	restartWithOldDescriptor()
+	waitForCut(t, started.Access)
+	requireNoError(t, recovery.ConfigureBackup(t.Context(), started.Access, &settings, omitted))
 }
 
 func TestRepeatedEnableKeepsTheOmittedOptions(t *testing.T) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,10 +64,11 @@ func ConfigureBackup(ctx context.Context, access *cluster.Access, settings *conf
 		return err
 	}
 	// A damaged file is replaced. The location then still has the retention.
-	var isPresentLocation bool
+	claim := &pb.BackupClaim{KeepsLongerRetention: omitted.Retention}
 	if present, err := config.LoadBackup(access.GetCredentialsDirectory()); err == nil {
 		omitted.copyValues(settings, present)
-		isPresentLocation = location.Address == present.Location.Address
+		claim.IsPresentRetention = omitted.Retention && location.Address == present.Location.Address
+		claim.IsPresentRetentionRecorded = claim.IsPresentRetention && !present.HasUnrecordedRetention
 	}
 	if err := settings.Validate(); err != nil {
 		return err
@@ -81,18 +83,17 @@ func ConfigureBackup(ctx context.Context, access *cluster.Access, settings *conf
 		return err
 	}
 	repository := backup.NewRepository(objects, key, access.Config.ID)
-	claim := &pb.BackupClaim{
-		RetentionNs: int64(settings.Retention), KeepsLongerRetention: omitted.Retention, IsPresentRetention: omitted.Retention && isPresentLocation,
-	}
+	claim.RetentionNs = int64(settings.Retention)
+	var recorded *pb.BackupClaim
 	if isReachable {
-		claim, err = repository.ClaimLocation(ctx, claim)
+		recorded, err = repository.ClaimLocation(ctx, claim)
 	} else {
-		claim, err = claimRemoteDirectory(ctx, access, repository.NewClaimRequest(location.Address, claim))
+		recorded, err = claimRemoteDirectory(ctx, access, repository.NewClaimRequest(location.Address, claim))
 	}
 	if err != nil {
 		return err
 	}
-	settings.Retention = time.Duration(claim.RetentionNs)
+	settings.Retention, settings.HasUnrecordedRetention = time.Duration(cmp.Or(recorded, claim).RetentionNs), recorded == nil
 	if err := settings.Save(access.GetCredentialsDirectory()); err != nil {
 		return err
 	}
@@ -127,6 +128,7 @@ func loadOrCreateKey(access *cluster.Access) (backup.Key, error) {
 	return key, key.Save(GetKeyFile(access))
 }
 
+// claimRemoteDirectory returns nil if the archive records no retention.
 func claimRemoteDirectory(ctx context.Context, access *cluster.Access, request *pb.ClaimBackupDirectoryRequest) (*pb.BackupClaim, error) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
@@ -138,7 +140,7 @@ func claimRemoteDirectory(ctx context.Context, access *cluster.Access, request *
 			return nil, fmt.Errorf("%s runs release 0.5.0, which cannot report the retention of directory=%s; pass --retention",
 				config.BackupArchiveID, request.Directory)
 		}
-		return request.Claim, nil
+		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%s cannot use directory=%s: %s", config.BackupArchiveID, request.Directory, status.Convert(err).Message())
 	}

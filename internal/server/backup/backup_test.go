@@ -81,6 +81,8 @@ type fixture struct {
 	key         backup.Key
 	repository  *backup.Repository
 	copier      *backup.Copier
+	// isRetentionRecorded is passed to the next copier.
+	isRetentionRecorded bool
 }
 
 func newFixture(t *testing.T, archiveCount int) *fixture {
@@ -140,7 +142,8 @@ func (f *fixture) restartCopier() {
 		f.copier.Close()
 	}
 	f.copier = backup.NewCopier(backup.CopierConfig{
-		Repository: f.repository, Retention: 3 * time.Hour, GetSettings: func() config.Settings { return f.settings },
+		IsRetentionRecorded: f.isRetentionRecorded,
+		Repository:          f.repository, Retention: 3 * time.Hour, GetSettings: func() config.Settings { return f.settings },
 		GetConnection: func(id config.NodeID) grpc.ClientConnInterface {
 			// The load continues between the seals of two archives, unless a barrier stops it.
 			time.Sleep(time.Duration(id.Member-1) * 20 * time.Millisecond)

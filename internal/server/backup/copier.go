@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ type CopierConfig struct {
 	GetConnection func(archive config.NodeID) grpc.ClientConnInterface
 	// Retention is the period within which the cluster can be restored. A longer one of the location takes precedence.
 	Retention time.Duration
+	// IsRetentionRecorded is true if the claim has stored Retention in the location. A backup without a retention has then
+	// taken the place of the claimed one.
+	IsRetentionRecorded bool
 }
 
 // Copier extends a backup. It is not safe for concurrent use.
@@ -53,7 +57,7 @@ type Copier struct {
 	isListingDue bool
 	// isUnclaimed is the Descriptor.IsUnclaimed of the last copy.
 	isUnclaimed bool
-	// retention applied at the start of the last copy.
+	// retention applied at the start of the last copy. It is 0 if it is unknown.
 	retention time.Duration
 	// latest is the last manifest. Its files are complete, unless its BackupManifest is nil.
 	latest Manifest
@@ -317,7 +321,7 @@ func (c *Copier) confirmManifest(ctx context.Context, written Manifest) error {
 
 func (c *Copier) canExtendLatest(sealed *sealedArchives) bool {
 	if !c.isLatestOpen || !proto.Equal(c.latest.Deployment, sealed.checkpoints[0].Deployment) ||
-		sealed.timeMS-c.latest.FirstTimeMs >= min(maxManifestPeriod, c.retention).Milliseconds() {
+		sealed.timeMS-c.latest.FirstTimeMs >= min(maxManifestPeriod, cmp.Or(c.retention, c.config.Retention)).Milliseconds() {
 		return false
 	}
 	return slices.EqualFunc(c.latest.Archives, sealed.checkpoints, isContinuedBy)

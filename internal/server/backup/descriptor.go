@@ -19,6 +19,9 @@ import (
 var errUnclaimed = errors.New(`the location was found empty, so it lacks the earlier states and may be a mount point without its file system; ` +
 	`mount that, or confirm the location with "cervane backup enable"`)
 
+var errUnknownRetention = errors.New(`the location now holds a backup that names no retention, such as one of release 0.5.0, ` +
+	`so no state is deleted; run "cervane backup enable" with --retention`)
+
 // ageHeader starts every encrypted object.
 const ageHeader = "age-encryption.org/v1\n"
 
@@ -38,6 +41,9 @@ type Descriptor struct {
 	// isRecovered is true if FindDescriptor has derived it from a manifest.
 	isRecovered bool
 }
+
+// lacksRetention is true for a backup that only release 0.5.0 has claimed.
+func (d Descriptor) lacksRetention() bool { return d.RetentionNS == 0 && !d.IsUnclaimed }
 
 // FindDescriptor returns fs.ErrNotExist if objects holds no backup. It derives a descriptor that is missing or cannot be
 // decoded from a manifest, and only then calls loadKey.
@@ -167,7 +173,8 @@ func (r *Repository) ClaimLocation(ctx context.Context, claim *pb.BackupClaim) (
 	if err != nil {
 		return nil, err
 	}
-	if NeedsStoredRetention(claim) && (stored.isRecovered || stored.RetentionNS == 0) {
+	if NeedsStoredRetention(claim) && (stored.isRecovered || stored.RetentionNS == 0) ||
+		claim.GetIsPresentRetentionRecorded() && stored.lacksRetention() {
 		if names, err := r.objects.ListObjects(ctx, manifestDirectory); err != nil {
 			return nil, err
 		} else if len(names) > 0 {

@@ -62,13 +62,20 @@ func (c *Copier) lacksChunks(manifest *pb.BackupManifest) bool {
 
 // selectRetention returns the longer of the configured and the location's retention. They differ until a claim's settings
 // have reached the archive, and if the claim was for another backup, such as the one under a mount point.
+// It returns 0 if that other backup's retention is unknown.
 func (c *Copier) selectRetention(descriptor Descriptor) time.Duration {
+	if c.config.IsRetentionRecorded && descriptor.lacksRetention() {
+		return 0
+	}
 	return max(c.config.Retention, time.Duration(descriptor.RetentionNS))
 }
 
 // pruneRepository deletes the manifests that have ended before the retention period, and then every unlisted chunk.
 // It keeps the manifest of the last cut before that period, which is the state at its start.
 func (c *Copier) pruneRepository(ctx context.Context) error {
+	if c.retention == 0 {
+		return errUnknownRetention
+	}
 	manifests, err := c.config.Repository.ReadManifests(ctx)
 	if err != nil {
 		return err
@@ -78,7 +85,11 @@ func (c *Copier) pruneRepository(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	horizonMS, latestName := c.latest.LastTimeMs-c.selectRetention(descriptor).Milliseconds(), c.latest.name
+	retention := c.selectRetention(descriptor)
+	if retention == 0 {
+		return errUnknownRetention
+	}
+	horizonMS, latestName := c.latest.LastTimeMs-retention.Milliseconds(), c.latest.name
 	if err := c.dropMissingChunks(ctx); err != nil {
 		return err
 	}

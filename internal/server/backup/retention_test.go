@@ -59,6 +59,36 @@ func TestCopierKeepsTheLongerRetentionOfItsLocation(t *testing.T) {
 	}
 }
 
+func TestBackupWithoutARetentionIsNotPrunedInTheLocationOfAnother(t *testing.T) {
+	for name, injectFault := range map[string]func(f *fixture){
+		"intact descriptor": func(*fixture) {}, "lost descriptor": (*fixture).deleteDescriptor,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			// Neither the descriptor nor a manifest gets a retention, as in release 0.5.0.
+			f.claimRetention(0)
+			f.isRetentionRecorded = true
+			f.restartCopier()
+			limit := f.appendEntries(time.Second, ledger, shard).Add(time.Minute)
+			for range 7 {
+				requireErrorText(t, f.copier.CopyArchives(t.Context()), "with --retention")
+				injectFault(f)
+				f.appendEntries(2*time.Hour, ledger, shard)
+				f.saveSnapshot(ledger, nil)
+				f.saveSnapshot(shard, nil)
+			}
+			requireErrorText(t, f.copier.CopyArchives(t.Context()), "with --retention")
+			f.requireState(limit, 10, 10)
+			f.requireState(time.Time{}, 80, 80)
+
+			f.claimRetention(time.Hour)
+			f.copyArchives()
+			_, err := f.readLastIndexes(limit)
+			requireErrorText(t, err, "no consistent cut up to time=")
+		})
+	}
+}
+
 func TestPruningFollowsAClaimDuringTheCopy(t *testing.T) {
 	f := newFixture(t, 1)
 	limit := f.appendEntries(time.Second, ledger, shard).Add(time.Minute)

@@ -198,6 +198,7 @@ func (r *Runner) setTarget(next *target) {
 	}
 	r.copier = NewCopier(CopierConfig{
 		Repository: next.repository, GetSettings: r.GetSettings, GetConnection: r.GetConnection, Retention: next.Retention,
+		IsRetentionRecorded: !next.HasUnrecordedRetention,
 	})
 	r.publishStatus(&pb.BackupStatus{Location: next.Location.Address})
 }

@@ -82,7 +82,7 @@ func (f *fixture) waitForCut(runner *backup.Runner, isAwaited func(*pb.BackupSta
 }
 
 func (f *fixture) claimLocation() {
-	_, err := f.repository.ClaimLocation(f.Context(), nil)
+	_, err := f.repository.ClaimLocation(f.Context(), &pb.BackupClaim{RetentionNs: int64(time.Hour)})
 	require.NoError(f, err)
 }
 

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -28,14 +30,20 @@ type Backup struct {
 	// for each payment. It is 0, for never, unless the operator knows Location to be as durable as the replicas, because
 	// it then has the only copy (journal/decisions/moved-days.md).
 	MoveDaysAfter time.Duration
+	// HasUnrecordedRetention is true if release 0.5.0 has claimed Location, which then records no retention.
+	HasUnrecordedRetention bool
 }
 
+// recordedRetentionComment is backupFile.IsRetentionRecorded. It is a comment, because 0.5.0 refuses unknown keys.
+const recordedRetentionComment = "# is_retention_recorded = true"
+
 type backupFile struct {
-	Version       int                  `toml:"version"`
-	Interval      string               `toml:"interval"`
-	Retention     string               `toml:"retention"`
-	MoveDaysAfter string               `toml:"move_days_after"`
-	Location      objectstore.Location `toml:"location"`
+	Version             int                  `toml:"version"`
+	IsRetentionRecorded bool                 `toml:"is_retention_recorded,commented,omitempty"`
+	Interval            string               `toml:"interval"`
+	Retention           string               `toml:"retention"`
+	MoveDaysAfter       string               `toml:"move_days_after"`
+	Location            objectstore.Location `toml:"location"`
 }
 
 // Validate checks every field, and performs no I/O.
@@ -56,13 +64,18 @@ func (b Backup) Validate() error {
 func LoadBackup(credentialsDirectory string) (Backup, error) {
 	var file backupFile
 	path := filepath.Join(credentialsDirectory, BackupFileName)
-	if err := decodeFile(path, &file); err != nil {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = decodeContent(path, content, &file)
+	}
+	if err != nil {
 		return Backup{}, err
 	}
 	interval, intervalErr := time.ParseDuration(file.Interval)
 	retention, retentionErr := time.ParseDuration(file.Retention)
 	moveAfter, moveErr := time.ParseDuration(cmp.Or(file.MoveDaysAfter, "0"))
 	backup := Backup{Location: file.Location, Interval: interval, Retention: retention, MoveDaysAfter: moveAfter}
+	backup.HasUnrecordedRetention = !bytes.Contains(content, []byte(recordedRetentionComment))
 	if err := errors.Join(intervalErr, retentionErr, moveErr, backup.Validate()); err != nil {
 		return Backup{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -73,6 +86,6 @@ func LoadBackup(credentialsDirectory string) (Backup, error) {
 func (b Backup) Save(credentialsDirectory string) error {
 	return encodeFile(filepath.Join(credentialsDirectory, BackupFileName), backupFile{
 		Version: formatVersion, Interval: b.Interval.String(), Retention: b.Retention.String(), Location: b.Location,
-		MoveDaysAfter: b.MoveDaysAfter.String(),
+		MoveDaysAfter: b.MoveDaysAfter.String(), IsRetentionRecorded: !b.HasUnrecordedRetention,
 	})
 }

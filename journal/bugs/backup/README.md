@@ -20,7 +20,7 @@
 - [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
 - [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
 - [The status was 0 although a moved day was damaged](status-misses-moved-day.md)
-- [A default retention could delete the states of a backup with a longer one](unchosen-retention.md) (known issue)
+- [A default retention could delete the states of a backup with a longer one](unchosen-retention.md)
 - [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
 - [`backup verify` checked an earlier location](verify-in-outdated-directory.md)
 - [`day verify` made the log archive read a moved day 10 to 12 times](verify-rereads-moved-records.md)

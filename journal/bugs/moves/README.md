@@ -14,7 +14,7 @@
 - [The repetition of a settled move got `ID_CONFLICT`](repeated-move-conflicts.md)
 - [A repeated `account move` did not say "Already applied"](repeated-move-not-reported.md)
 - [A close with 20,000 providers dropped its plan, and left every debt unpaid](slow-plan-dropped.md)
-- [A trade was `SETTLED` before its second side was paid](trade-settled-before-second-leg.md) (known issue)
+- [A trade was `SETTLED` before its second side was paid](trade-settled-before-second-leg.md)
 - [Funded trades waited 80 s on an idle cluster](trade-sweep-idles.md)
 - [A waiting trade took the deposit that `due_deposits` advised](trade-takes-advised-deposit.md)
 - [A need that no provider could serve blocked those that one could](unserved-need-blocks-moves.md)
