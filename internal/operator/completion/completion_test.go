@@ -427,6 +427,44 @@ func TestGuessOfOneCycleLeavesTheOnlyDebtOfAnother(t *testing.T) {
 	f.expectBalances(map[string]int64{"erin": 0, "carol": 0, "grace": 2 * amount})
 }
 
+// Each restriction follows the cycle. For the search, that equals a member that has locked its own leg.
+func TestRestrictedMemberIsFoundBetweenTwoLostLegs(t *testing.T) {
+	t.Parallel()
+	f, ledgers := startFixture(t, "finder_count=1"), []uint32{1, 1, 2}
+	configureMember := func(request *pb.ConfigureParticipantRequest) {
+		request.RequestId = "restrict-" + request.Participant
+		_, err := f.api.ConfigureParticipant(t.Context(), request)
+		require.NoError(t, err)
+	}
+	rings := [][]string{{"erin", "frank", "grace"}, {"carol", "dave", "grace"}}
+	// The first cycle also fits through bob, who precedes frank, but has been suspended throughout.
+	for _, parties := range [][2]string{{"bob", "grace"}, {"erin", "bob"}} {
+		_, err := f.api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: 1, Debtor: parties[0], Id: "old", Creditor: parties[1], Amount: amount})
+		require.NoError(t, err)
+	}
+	configureMember(&pb.ConfigureParticipantRequest{Participant: "bob", Suspended: new(true)})
+	// The search allows for the distance of the clocks, and the clock of ledger 2 is ahead by as much.
+	time.Sleep(4*f.Config.Settings.GetClockSkewMargin() + time.Second)
+	f.depositFunds(1, "erin", amount)
+	f.depositFunds(1, "carol", amount)
+	f.depositFunds(2, "grace", 2*amount)
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		for _, payers := range rings {
+			f.settleFoundCycle(payers[0], ledgers, payers...)
+		}
+	})
+	for _, payers := range rings {
+		f.postRing(payers[0], ledgers, payers...)
+	}
+	configureMember(&pb.ConfigureParticipantRequest{Participant: "frank", Suspended: new(true)})
+	configureMember(&pb.ConfigureParticipantRequest{Participant: "dave", SelfLocking: new(true)})
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1)
+	if err != nil || report.InferredLegCount != 4 || slices.ContainsFunc(report.InferredLegs, func(leg completion.InferredLeg) bool { return leg.Payer == "bob" }) {
+		t.Fatalf("report=%+v and err=%v, expected four inferred legs, and none of bob", report, err)
+	}
+	f.expectBalances(map[string]int64{"erin": 0, "carol": 0, "grace": 2 * amount})
+}
+
 // Without pruning, the search spends all its guesses on members that cannot reach the cycle's last one.
 func TestGuessIsFoundBehindManyDebtsThatLeadNowhere(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,7 @@ func (c *completer) restoreControls(ctx context.Context, settings config.Setting
 		if source == c.target {
 			continue
 		}
-		members, err := c.listConfiguredMembers(ctx, source)
+		members, err := c.listConfiguredMembers(ctx, source, c.lossEndMS+c.clockDistanceMS)
 		if err != nil {
 			return nil, err
 		}
@@ -81,11 +81,12 @@ func (c *completer) applyRestrictions(ctx context.Context, change *pb.ConfigureA
 	return results[0].Error == nil && !results[0].Duplicate, nil
 }
 
-// listConfiguredMembers returns, once each, the members whose account on source an operator has configured during the loss.
-func (c *completer) listConfiguredMembers(ctx context.Context, source *groupclient.Ledger) (members []string, err error) {
+// listConfiguredMembers returns, once each, the members whose account on source an operator has configured from the start
+// of the loss until untilMS. With untilMS=0, the interval has no end.
+func (c *completer) listConfiguredMembers(ctx context.Context, source *groupclient.Ledger, untilMS int64) (members []string, err error) {
 	fromMS := max(c.lossStartMS-c.clockDistanceMS, 0)
 	query := &pb.OperatorActionsQuery{Filter: &pb.ListOperatorActionsRequest{
-		Kind: pb.ActionKind_ACTION_KIND_CONFIGURE, FromMs: fromMS, UntilMs: c.lossEndMS + c.clockDistanceMS, Limit: pageSize,
+		Kind: pb.ActionKind_ACTION_KIND_CONFIGURE, FromMs: fromMS, UntilMs: untilMS, Limit: pageSize,
 	}}
 	for hasMore := true; hasMore; {
 		result, err := queryLedger(ctx, source, &pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}})

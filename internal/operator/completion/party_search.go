@@ -17,6 +17,9 @@ import (
 // A further round of the search starts only within both limits.
 const maxSearchRounds, maxRepeatedGuessCount = 16, 10 * maxGuessCount
 
+// restrictionPenalty exceeds every other score of a cycle, so that a member that is suspended or has no mandate is the last choice.
+const restrictionPenalty = (swap.MaxHops + 1) * (swap.MaxHops + 1)
+
 // ledgerPair is a pair's debts on one ledger.
 type ledgerPair struct {
 	ledger uint32
@@ -29,6 +32,8 @@ type partySearch struct {
 	// claimedAmounts has what other waiting legs will pay of each pair's debts.
 	claimedAmounts map[ledgerPair]int64
 	accounts       map[debtorAccount]*pb.Account
+	// isConfigured has the members whose suspension may follow the cycles, as an operator has configured them since the loss began.
+	isConfigured map[string]bool
 
 	// The remaining fields concern the current cycle. payers is indexed by leg, and empty for an unknown party.
 	cycle               *lostCycle
@@ -55,6 +60,19 @@ func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
 			s.claimDebts(cycle, c.target.Number, func(_ int, leg *pb.Leg) partyPair { return partyPair{leg.Payer, leg.Payee} })
 		} else if cycle.obstacle == CauseUnknownParty && cycle.claim != nil && s.startCycle(cycle, c.target.Number) {
 			unknown = append(unknown, cycle)
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	s.isConfigured = map[string]bool{}
+	for _, source := range c.ledgers {
+		members, err := c.listConfiguredMembers(ctx, source, 0)
+		if err != nil {
+			return err
+		}
+		for _, member := range members {
+			s.isConfigured[member] = true
 		}
 	}
 	// One cycle's likeliest member can take the only debt of another, so the cycles without parties choose first in the next round.
@@ -165,8 +183,11 @@ func (s *partySearch) guessPayers(ctx context.Context, index, legCount, score in
 			if err != nil {
 				return err
 			}
-			if account.GetSuspended() || account.GetSelfLocking() {
+			if account.GetSuspended() && !s.isConfigured[payee] {
 				continue
+			}
+			if account.GetSuspended() || account.GetSelfLocking() {
+				payeeScore -= restrictionPenalty
 			}
 			if isSetOff := next > 0 && s.cycle.Legs[next].Ledger == leg.Ledger; isSetOff || account.GetBalance() >= s.cycle.Amount {
 				payeeScore += swap.MaxHops

@@ -28,6 +28,7 @@
 - [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md)
 - [After a restore, a backed ledger guessed which request a lost payout was](lost-payout-was-guessed.md)
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
+- [A cycle stayed split if the member between two lost legs had no mandate](member-without-mandate-between-lost-legs.md)
 - [No day closed again after an accepted loss](no-close-after-a-loss.md)
 - [`accept-loss` failed although its group had continued](partial-acceptance.md) (known issue)
 - [A copy with only some of a cycle's locks left that cycle split](partly-locked-copy.md)
