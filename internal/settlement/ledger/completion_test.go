@@ -439,6 +439,52 @@ func TestHoldOfAConfirmedDebtAwaitsAPaymentThatPrecedesTheListOfLegs(t *testing.
 	}
 }
 
+// newConsentedFixture has lost a payment of 40, and the later writes, of a debt that is confirmed with min_amount=40.
+func newConsentedFixture(t *testing.T) *fixture {
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.ConfirmObligationCommand{RequestId: "consent", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: 40})
+	f.acceptLoss(firstTimeoutMS)
+	return f
+}
+
+func TestReleaseDoesNotOvertakeItsDeferredHold(t *testing.T) {
+	t.Parallel()
+	for _, isPaymentAdmitted := range []bool{false, true} {
+		f := newConsentedFixture(t)
+		for _, expected := range []pb.ErrorCode{codePaymentsSuspended, codeSuccess} {
+			f.expectCode(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: 40}, expected)
+			f.expectCode(&pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "x", Held: true}, expected)
+			f.expectCode(&pb.HoldObligationCommand{RequestId: "release", Party: "alice", Debtor: "alice", Id: "x"}, expected)
+			f.requireStableSnapshot()
+			if isPaymentAdmitted && expected != codeSuccess {
+				list := &pb.WaitingLegs{IsFirst: true, IsLast: true, Pairs: []*pb.WaitingLegs_Pair{{Payer: "bob", Payee: "carol", Cash: 1_000_000}}}
+				f.requireAccepted(&pb.CompletionCommand{Kind: &pb.CompletionCommand_ListWaitingLegs{ListWaitingLegs: list}})
+			} else {
+				f.requireAccepted(finishCompletion)
+			}
+		}
+		if debt := f.getObligation("alice", "x"); debt.HeldByDebtor {
+			t.Errorf("is_payment_admitted=%t: obligation={%v}, expected a released one", isPaymentAdmitted, debt)
+		}
+	}
+}
+
+func TestKnownIssueConfirmationDoesNotOvertakeADeferredHold(t *testing.T) {
+	t.Parallel()
+	f := newConsentedFixture(t)
+	for range 2 {
+		f.executeCommand(&pb.PayObligationCommand{RequestId: "payment", Debtor: "alice", Id: "x", Amount: 40})
+		f.executeCommand(&pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "x", Held: true})
+		f.executeCommand(&pb.ConfirmObligationCommand{RequestId: "confirm", Creditor: "bob", Debtor: "alice", Id: "x", Amount: 100, MinAmount: 100})
+		f.requireAccepted(finishCompletion)
+	}
+	var err error
+	if debt := f.getObligation("alice", "x"); !debt.HeldByDebtor {
+		err = fmt.Errorf("obligation={%v}, expected a held one", debt)
+	}
+	knownissue.ExpectFailure(t, "expected a held one", err)
+}
+
 func TestRaiseIsRepeatedAfterAnInferredLegHasClosedItsDebt(t *testing.T) {
 	t.Parallel()
 	f := newFundedFixture(t)

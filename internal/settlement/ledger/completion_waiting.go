@@ -63,6 +63,23 @@ func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
 		"ledger=%d has lost data, and cancels no debt and holds no confirmed one until an operator has completed its lost legs", l.config.ID)
 }
 
+// orderAfterDeferredHold takes a debtor's hold or release that would apply to parts. A hold replaces the deferred one. A
+// release that would precede it gets a retryable rejection, unless it lifts a hold, which a waiting leg may need.
+func (l *Ledger) orderAfterDeferredHold(command *pb.HoldObligationCommand, parts []debts.Ref) *pb.LedgerResult {
+	deferred, key := &l.waitingLegs.deferredCancellations, debtKey{command.Debtor, command.Id}
+	switch isHeld := func(part debts.Ref) bool { return part.GetRecord().HasFlag(debts.FlagHeldByDebtor) }; {
+	case !(*deferred)[key]:
+	case command.Held:
+		if delete(*deferred, key); len(*deferred) == 0 {
+			*deferred = nil
+		}
+	case !slices.ContainsFunc(parts, isHeld):
+		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+			"ledger=%d has lost data, and has deferred a hold or cancellation of id=%q, which this release must follow", l.config.ID, command.Id)
+	}
+	return nil
+}
+
 // recordDeferredPayment returns result, which is that of command.
 func (l *Ledger) recordDeferredPayment(command *pb.PayObligationCommand, result *pb.LedgerResult) *pb.LedgerResult {
 	if l.awaitsCompletion && l.version >= machine.VersionWaitingLegs && result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED &&

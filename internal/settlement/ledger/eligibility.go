@@ -43,6 +43,11 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 			}
 		}
 	}
+	if flag == debts.FlagHeldByDebtor {
+		if rejection := l.orderAfterDeferredHold(command, parts); rejection != nil {
+			return rejection
+		}
+	}
 	for _, part := range parts {
 		if part.GetRecord().HasFlag(flag) != command.Held {
 			l.changeObligation(part, change)

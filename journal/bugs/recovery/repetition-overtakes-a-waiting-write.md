@@ -27,6 +27,9 @@ if its creditor has consented to a write-off and a payment of it was deferred. A
 The same test then showed a debtor's hold of such a debt with a stored `CONFIRMED`, and a payment that was refused before the legs were listed and so not recorded. The hold now waits like a cancellation,
 and every refused payment is recorded (`TestHoldOfAConfirmedDebtAwaitsAPaymentThatPrecedesTheListOfLegs`).
 
+A further test showed that this had made a release overtake its deferred hold, so the debt stayed held. A release that lifts no hold now waits too, at the cost of one look-up. Deferring every release was rejected, because a waiting leg may need one.
+`TestReleaseDoesNotOvertakeItsDeferredHold`.
+
 Every one of these faults comes from deferring some repeated writes and applying others. A queue in the ledger that applies the deferred ones in order at the end of the completion would remove the class, and was not built.
 
 ## A withdrawal's confirmation
@@ -40,3 +43,5 @@ No group knows whether a write has preceded or followed an inferred leg. So that
 until that is undone (`TestKnownIssueInferredLegPaysADebtWhoseLaterHoldIsRepeated`). The first is a price of the fix above, which prevents a split cycle. Preferring debts without such a write was not built.
 
 A guess is paid at once, so one from an earlier run, before every post was repeated, can still take another cycle's debt. A further debt of that pair then completes the cycle.
+
+A confirmation that withdraws the creditor's consent overtakes a deferred hold, which is then refused (`TestKnownIssueConfirmationDoesNotOvertakeADeferredHold`). Deferring it too was rejected: a later amendment would overtake it, and its terms would no longer match.
