@@ -46,6 +46,7 @@ func (e *Environment) monitorDisk() {
 		var limiter shortage.BacklogLimiter
 		for isRunning := true; isRunning; isRunning = wait.SleepUntilMultiple(ctx, diskSampleInterval) {
 			space := shortage.ReadDiskSpace(e.file.DataDirectory)
+			limiter.HasCaughtUp = limiter.HasCaughtUp || e.getReadiness() == nil
 			backlogBytes, appliedIndex := e.replica.GetBacklog()
 			e.shortages.Set(shortage.ResourceCPU, limiter.DescribeShortage(space, backlogBytes, appliedIndex))
 			reason := space.DescribeShortage(e.replica.GetStateFileBytes(), isShort.Load())

@@ -13,11 +13,14 @@ const (
 )
 
 // BacklogLimiter keeps the entries that a slow replica has stored and not applied from filling its disk. The replica
-// goes on storing, so it still counts for commits. See journal/bugs/replication/slow-follower.md. Its zero value is ready.
+// goes on storing, so it still counts for commits. See journal/bugs/replication/slow-follower.md.
 type BacklogLimiter struct {
 	appliedIndex uint64
 	refusedShare float64
 	hasFailed    bool
+	// HasCaughtUp must be set once the replica has been ready. Until then its backlog is the log that it has missed, which
+	// no refusal shortens.
+	HasCaughtUp bool
 }
 
 // DescribeShortage takes a periodic sample, and returns the reason for Reporter.Set of ResourceCPU.
@@ -26,7 +29,7 @@ func (l *BacklogLimiter) DescribeShortage(space DiskSpace, backlogBytes int64, a
 	l.appliedIndex = appliedIndex
 	l.hasFailed = (l.hasFailed || l.refusedShare > maxRefusedShare) && backlogBytes > limitBytes/2
 	l.refusedShare *= 1 - 1.0/refusedShareSampleCount
-	if backlogBytes <= limitBytes || space.SizeBytes == 0 || isHung || l.hasFailed {
+	if backlogBytes <= limitBytes || space.SizeBytes == 0 || isHung || l.hasFailed || !l.HasCaughtUp {
 		return ""
 	}
 	l.refusedShare += 1.0 / refusedShareSampleCount

@@ -110,9 +110,10 @@ func TestFutureShortageSparesOtherLedgersAndYieldsToAPresentOne(t *testing.T) {
 	}
 }
 
-// exitingNode reports a full disk once, and then fails every call.
+// exitingNode reports a shortage of resource once, and then fails every call.
 type exitingNode struct {
 	grpc.ClientStream
+	resource  string
 	hasExited atomic.Bool
 }
 
@@ -124,12 +125,21 @@ func (n *exitingNode) Recv() (*pb.ShortageReport, error) {
 	if n.hasExited.Swap(true) {
 		return nil, io.ErrUnexpectedEOF
 	}
-	return &pb.ShortageReport{Resources: []string{ResourceDisk}}, nil
+	return &pb.ShortageReport{Resources: []string{n.resource}}, nil
+}
+
+func TestBacklogOfAStoppedReplicaRefusesNothing(t *testing.T) {
+	t.Parallel()
+	node := &exitingNode{resource: ResourceCPU}
+	watcher := newTestWatcher(func(config.NodeID) pb.ShortageServiceClient { return node }, config.Node{ID: firstReplica})
+	if hasReport := watcher.receiveReports(t.Context(), firstReplica); !hasReport || watcher.GetCause(1) != (Cause{}) {
+		t.Errorf("has_report=%t and cause=%+v, expected a report and no cause", hasReport, watcher.GetCause(1))
+	}
 }
 
 func TestReportOfASilentNodeExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := &exitingNode{}
+		node := &exitingNode{resource: ResourceDisk}
 		watcher := newTestWatcher(func(config.NodeID) pb.ShortageServiceClient { return node }, config.Node{ID: firstReplica})
 		go func() { _ = watcher.WatchNodes(t.Context()) }()
 		time.Sleep(reportLifetime - retryInterval)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
@@ -121,14 +122,21 @@ func (w *Watcher) watchNode(ctx context.Context, id config.NodeID) {
 // receiveReports returns when its stream fails, as it does at once for a node of release 0.5.0.
 func (w *Watcher) receiveReports(ctx context.Context, id config.NodeID) (hasReport bool) {
 	stream, err := w.getClient(id).WatchShortage(ctx, &pb.WatchShortageRequest{})
+	var last *pb.ShortageReport
 	for err == nil {
 		var report *pb.ShortageReport
 		if report, err = stream.Recv(); err == nil {
-			hasReport = true
+			last = report
 			w.storeReport(id, report)
 		}
 	}
-	return hasReport
+	// The backlog of a node that has stopped does not grow.
+	if index := slices.Index(last.GetResources(), ResourceCPU); index >= 0 {
+		last = proto.CloneOf(last)
+		last.Resources = slices.Delete(last.Resources, index, index+1)
+		w.storeReport(id, last)
+	}
+	return last != nil
 }
 
 // storeReport takes nil for a node without a report.

@@ -34,3 +34,17 @@ Followers with 7% and 14% did not reach the bound, so the steady state beyond it
 It holds only if clients back off, or if the follower applies refusals fast enough. The leader's throttle refuses before the log, but would also refuse payments and reservations for the sake of one replica. That was not built.
 
 **Tests.** `TestBacklogOfASlowReplicaStaysWithinHalfOfItsDisk`. `TestMajorityKeepsItsRateBesideASlowFollower`. `TestKnownIssueVerySlowFollowerKeepsUp` shows what remains.
+
+## A full disk stopped a healthy majority
+
+**Found by** an independent test of the bound, which caused it.
+
+**Symptom.** After one replica's disk had filled, its idle ledger refused 87 of 100 posts.
+
+**Cause.** Each retry of the suspended replica replayed its log, which counted as a backlog above its free space. The gateways then kept that report for 30 s after the replica had stopped again.
+
+**Fix.** A replica reports no backlog until it has been ready once, and a gateway drops that report when its stream ends. The same run now has no refusal.
+
+**Cost.** Nothing measurable: one readiness check for each sample, until the first success. The bound does not protect a replica that has not caught up since its start.
+
+**Tests.** `TestReplicaAsksForNoRefusalsUntilItHasCaughtUp`, `TestBacklogOfAStoppedReplicaRefusesNothing`.
