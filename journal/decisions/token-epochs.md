@@ -33,9 +33,8 @@ which ended a later token; and a call that took 7 s while shard 1 and a ledger w
    slower of two removals end the token of a later addition.
 
 Two different revocations of one member can overlap. If one of them also has two overlapping attempts, the slower attempt can see the other
-call's epoch before its own call's key, and begins one more. A token that is issued between the two attempts' writes is then refused. The
-dated rule had the same race under clock skew. Removing it needs a single decider or an epoch that the client names. It never leaves a token valid.
-`TestKnownIssueDelayedAttemptBesideAnotherRevocationEndsNoLaterToken` shows it.
+call's epoch before its own call's key, and begins one more. A token that is issued between the two attempts' writes was then refused. The
+dated rule had the same race under clock skew.
 
 Three repairs without a single decider were examined, and each has the same race one step later:
 
@@ -45,7 +44,8 @@ Three repairs without a single decider were examined, and each has the same race
 | A ledger keeps the first epoch of a call's key | The delayed attempt's gateway has applied its own already, and another ledger may get that one first. |
 | A revocation begins no epoch if none of its tokens has been issued | A token that is signed with `--epoch` leaves no record, and would stay valid. |
 
-The attempts of one call must agree on one number, which is consensus among the ledgers. That is possible, at two more rounds for each revocation, and is not built.
+We concluded that the attempts must agree on one number, by consensus. That was wrong: it is enough that a later token has at least the highest of their numbers.
+From version 8 on, an attempt [reserves its epoch](../bugs/tokens/delayed-revocation-ends-later-token.md) first.
 
 ## Version 6
 

@@ -266,6 +266,8 @@ const (
 	VersionCaselessVaultAddresses = 8
 	// VersionTokenLimits: the registry applies pb.TokenRecords.is_by_member.
 	VersionTokenLimits = 8
+	// VersionReservedEpochs: every gateway issues, accepts and revokes the tokens of an epoch that is only reserved.
+	VersionReservedEpochs = 8
 	// VersionVoidApprovals: a void that awaits an approval excludes further voids, and the withdrawal's decision rejects it.
 	VersionVoidApprovals = 8
 	// VersionActionDetails: the approval of a payment says whether it is in full and what it has paid, and the record of an

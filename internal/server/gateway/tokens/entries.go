@@ -24,6 +24,12 @@ const (
 	callPrefix = "call/"
 	// attemptPrefix is callPrefix for an attempt that could not read a quorum, and so may have missed the present epoch.
 	attemptPrefix = "attempt/"
+	// reservedPrefix and a member's digest name the entry with the highest epoch that a revocation is about to begin. It
+	// ends no token, but later tokens get that epoch. It never expires.
+	reservedPrefix = "reserved/"
+	// reservationPrefix and a call's key name the entry with the first epoch that the call has reserved. It precedes the
+	// entry with reservedPrefix. Its action only names the member.
+	reservationPrefix = "reserve/"
 )
 
 // expirySlack keeps an entry past its expiry, for a token that the revoked one issued just afterwards. It also
@@ -37,6 +43,10 @@ func digestMember(participant string) string {
 
 func newEpochEntry(participant string, epoch uint64) *pb.RevokedToken {
 	return &pb.RevokedToken{TokenId: epochPrefix + digestMember(participant), Epoch: epoch, ExpiresAtMs: math.MaxInt64}
+}
+
+func newReservedEntry(participant string, epoch uint64) *pb.RevokedToken {
+	return &pb.RevokedToken{TokenId: reservedPrefix + digestMember(participant), Epoch: epoch, ExpiresAtMs: math.MaxInt64}
 }
 
 // newRemovalEntry never expires, because the ledgers keep the member's accounts.

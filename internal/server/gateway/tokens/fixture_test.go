@@ -42,6 +42,27 @@ type gatewayPair struct {
 	ledgerFilter, registryFilter groupFilter
 	// areConnected makes each gateway announce its revocations to the other.
 	areConnected bool
+	// beforeRevocation, if set, is cleared and called when the next revocation has chosen its entries, before it stores them.
+	beforeRevocation atomic.Pointer[func()]
+}
+
+// revocationLog is a slog.Handler that calls gatewayPair.beforeRevocation.
+type revocationLog struct {
+	slog.Handler
+	pair *gatewayPair
+}
+
+func (revocationLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l revocationLog) WithAttrs([]slog.Attr) slog.Handler { return l }
+
+func (l revocationLog) Handle(_ context.Context, record slog.Record) error {
+	if record.Message == "token revoked" {
+		if callback := l.pair.beforeRevocation.Swap(nil); callback != nil {
+			(*callback)()
+		}
+	}
+	return nil
 }
 
 // directPeer is a pb.RevocationServiceClient without a connection.
@@ -136,7 +157,7 @@ func startGatewayPairInVersion(t *testing.T, version uint32) (context.Context, *
 				}
 				return []pb.RevocationServiceClient{directPeer{p.gateways[1-index]}}
 			},
-			Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+			Logger: slog.New(revocationLog{slog.DiscardHandler, p}), Registerer: prometheus.NewRegistry(),
 		})
 		require.NoError(t, err)
 		g.PollOnce(t)

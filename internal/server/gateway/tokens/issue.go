@@ -146,8 +146,12 @@ func (s *Service) admitMember(ctx context.Context, terms *auth.TokenTerms) *pb.E
 	// The clock that dated a revocation may have been ahead of this one.
 	terms.MinIssuedAtMS = getLastRevokedIssueMS(s.revocations.getEntry(datedPrefix+digestMember(participant))) + 1
 	// The next revocation must find the epoch, even if the call that began it has failed.
-	if entry := newEpochEntry(participant, terms.Epoch); terms.Epoch > 0 && !s.replicator.isStoredOnQuorum(entry.TokenId) {
-		_, err := s.replicator.storeEntries([]*pb.RevokedToken{entry}, participant)
+	entry := newEpochEntry(participant, terms.Epoch)
+	if terms.Epoch > s.revocations.getEpoch(participant) {
+		entry = newReservedEntry(participant, terms.Epoch)
+	}
+	if terms.Epoch > 0 && !s.replicator.isStoredOnQuorum(entry.TokenId) {
+		_, err := s.replicator.storeEntries([]*pb.RevokedToken{entry}, participant, 0)
 		return err
 	}
 	return nil
@@ -160,7 +164,7 @@ func (s *Service) readStableEpoch(ctx context.Context, participant string) (epoc
 	if err := cmp.Or(s.replicator.readQuorum(), access.GetTokenEnd(ctx)); err != nil {
 		return 0, false, err
 	}
-	epoch = s.revocations.getEpoch(participant)
+	epoch = s.revocations.getIssueEpoch(participant)
 	reference := members.Reference{Field: "subject", Name: participant, MayRegister: true}
 	if err := s.members.ResolveMember(ctx, reference); err != nil {
 		return 0, false, err
@@ -169,7 +173,7 @@ func (s *Service) readStableEpoch(ctx context.Context, participant string) (epoc
 		return 0, false, err
 	}
 	err := s.replicator.readQuorum()
-	return epoch, s.revocations.getEpoch(participant) == epoch, err
+	return epoch, s.revocations.getIssueEpoch(participant) == epoch, err
 }
 
 // checkSignature refuses a token that was signed for client with another key than verified client. It would let the

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/gateway/members"
@@ -25,6 +26,8 @@ type memberRevocation struct {
 	// datedEntries is nil if the cluster has epochs. Else listError is not nil if it may omit a token with a later date.
 	datedEntries []*pb.RevokedToken
 	listError    *pb.Error
+	// reservedEpoch is the epoch that reserveEpoch has stored on a quorum, or 0.
+	reservedEpoch uint64
 }
 
 // beginMemberRevocation must precede the attempt's read of a quorum. Unless that read shows that another attempt has
@@ -46,12 +49,33 @@ func (s *Service) beginMemberRevocation(ctx context.Context, participant, callKe
 	return r
 }
 
+// reserveEpoch follows a read of a quorum. It stores the attempt's epoch as reserved, and reads a quorum again. Unless that
+// read shows that another attempt has finished the call, every token that follows the call has at least that epoch, so
+// the attempt ends none of them, however long it is delayed.
+func (r *memberRevocation) reserveEpoch() *pb.Error {
+	known, replicator, participant := r.service.revocations, r.service.replicator, r.action.Participant
+	if !replicator.hasVersion(machine.VersionReservedEpochs) || known.getEntry(callPrefix+r.callKey) != nil {
+		return nil
+	}
+	epoch := known.getIssueEpoch(participant) + 1
+	reservation := known.getEntry(reservationPrefix + r.callKey)
+	if reservation == nil {
+		reservation = newActionEntry(reservationPrefix+r.callKey, &pb.OperatorAction{Participant: participant, TimeMs: r.action.TimeMs})
+		reservation.Epoch = epoch
+	}
+	if _, err := replicator.storeEntries([]*pb.RevokedToken{reservation, newReservedEntry(participant, epoch)}, participant, 0); err != nil {
+		return err
+	}
+	r.reservedEpoch = epoch
+	return replicator.readQuorum()
+}
+
 // buildEntries returns what the attempt must store. isFinal is true if it has read a quorum and found the member, so that
 // no later attempt of the call needs to revoke anything. isDuplicate is true if an earlier attempt was final.
 func (r *memberRevocation) buildEntries(isFinal bool) (entries []*pb.RevokedToken, isDuplicate bool) {
 	known, participant := r.service.revocations, r.action.Participant
 	// This read comes first, because the entry of a call arrives before that of its epoch.
-	nextEpoch := known.getEpoch(participant) + 1
+	nextEpoch := cmp.Or(r.reservedEpoch, known.getIssueEpoch(participant)+1)
 	call := known.getEntry(callPrefix + r.callKey)
 	isDuplicate = call != nil
 	switch {
@@ -73,7 +97,7 @@ func (r *memberRevocation) buildEntries(isFinal bool) (entries []*pb.RevokedToke
 		// If each retry began another epoch, they could end the one that the final attempt begins on another gateway.
 		if call = known.getEntry(attemptPrefix + r.callKey); call == nil {
 			call = newActionEntry(attemptPrefix+r.callKey, r.action)
-			call.Epoch = nextEpoch
+			call.Epoch = cmp.Or(known.getEntry(reservationPrefix+r.callKey).GetEpoch(), nextEpoch)
 		}
 	}
 	return []*pb.RevokedToken{call, newEpochEntry(participant, call.Epoch)}, isDuplicate
@@ -94,6 +118,9 @@ func (s *Service) revokeMember(ctx context.Context, participant, callKey string)
 	if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil {
 		return nil, tokenEnd
 	}
+	if quorumError == nil && lookupError == nil {
+		quorumError = revocation.reserveEpoch()
+	}
 	entries, isDuplicate := revocation.buildEntries(quorumError == nil && lookupError == nil)
 	switch {
 	case isDuplicate:
@@ -113,9 +140,11 @@ func (s *Service) revokeMember(ctx context.Context, participant, callKey string)
 	if lookupError != nil {
 		return nil, newUncheckedError("participant", lookupError)
 	}
+	// A concurrent attempt may have reserved a later epoch. The revocation is confirmed even if this read fails.
+	_ = s.replicator.readQuorum()
 	return &pb.RevokeTokenResponse{
 		UnreachableLedgers: unreachableLedgers, Unchecked: revocation.listError != nil, Duplicate: isDuplicate,
-		Epoch: s.revocations.getEpoch(participant),
+		Epoch: s.revocations.getIssueEpoch(participant),
 	}, nil
 }
 

@@ -152,6 +152,100 @@ func TestRepeatedRevocationWithoutItsLedgersEndsNoLaterToken(t *testing.T) {
 	}
 }
 
+// pauseRevocation starts request on the gateway with index, and returns when that is about to store its entries.
+func (p *gatewayPair) pauseRevocation(ctx context.Context, t *testing.T, index int, request *pb.RevokeTokenRequest) (resume func() (*pb.RevokeTokenResponse, error)) {
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	p.beforeRevocation.Store(new(func() {
+		close(paused)
+		select {
+		case <-resumed:
+		case <-t.Context().Done():
+		}
+	}))
+	var call errgroup.Group
+	var response *pb.RevokeTokenResponse
+	call.Go(func() (err error) {
+		response, err = p.operators[index].RevokeToken(ctx, request)
+		return err
+	})
+	select {
+	case <-paused:
+	case <-ctx.Done():
+		t.Fatalf("RevokeToken has error=%v, expected it to reach its write", call.Wait())
+	}
+	return func() (*pb.RevokeTokenResponse, error) {
+		close(resumed)
+		err := call.Wait()
+		return response, err
+	}
+}
+
+func TestDelayedAttemptEndsNoLaterToken(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ hasOtherCall, losesQuorum bool }{
+		"alone": {}, "beside another revocation": {hasOtherCall: true}, "without its second read": {losesQuorum: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, p := startGatewayPair(t)
+			earlier, request := p.issueMemberClient(ctx, t), &pb.RevokeTokenRequest{Participant: "alice", RequestId: "repeated"}
+			resumeSucceeding := p.pauseRevocation(ctx, t, 1, request)
+			if testCase.hasOtherCall {
+				require.NoError(t, p.revokeAlice(ctx, 0, false))
+			}
+			var queryCount atomic.Int64
+			p.ledgerFilter.isBlocked.Store(new(func([]byte) bool { return testCase.losesQuorum && queryCount.Add(1) == 2 }))
+			resumeDelayed := p.pauseRevocation(ctx, t, 0, request)
+			response, err := resumeSucceeding()
+			require.NoError(t, err)
+			issued := p.issueMemberClient(ctx, t)
+			signed, _, err := p.issuer.SignToken(auth.TokenTerms{Scope: auth.ScopeParticipant, Subject: "alice", Lifetime: time.Hour, Epoch: response.Epoch})
+			require.NoError(t, err)
+			if _, err := resumeDelayed(); (err != nil) != testCase.losesQuorum {
+				t.Errorf("the delayed attempt has error=%v with loses_quorum=%t", err, testCase.losesQuorum)
+			}
+			expectCode(t, checkToken(ctx, earlier), connect.CodeUnauthenticated)
+			later := []serviceClient{issued, p.newTokenClient(0, signed)}
+			for _, api := range later {
+				require.NoError(t, checkToken(ctx, api))
+			}
+			require.NoError(t, p.revokeAlice(ctx, 0, true))
+			for _, api := range later {
+				expectCode(t, checkToken(ctx, api), connect.CodeUnauthenticated)
+			}
+		})
+	}
+}
+
+// The paused attempt stands for a gateway that has crashed after its reservation.
+func TestRevocationEndsTheTokensOfAReservedEpoch(t *testing.T) {
+	t.Parallel()
+	for _, hasQuorum := range []bool{true, false} {
+		ctx, p := startGatewayPair(t)
+		resume := p.pauseRevocation(ctx, t, 1, &pb.RevokeTokenRequest{Participant: "alice"})
+		alice := p.issueMemberClient(ctx, t)
+		require.NoError(t, checkToken(ctx, alice))
+		p.ledgerFilter.isBlocked.Store(new(func([]byte) bool { return !hasQuorum }))
+		if err := p.revokeAlice(ctx, 0, false); (err == nil) != hasQuorum {
+			t.Errorf("RevokeToken has error=%v with has_quorum=%t", err, hasQuorum)
+		}
+		expectCode(t, checkToken(ctx, alice), connect.CodeUnauthenticated)
+		p.ledgerFilter.isBlocked.Store(nil)
+		require.NoError(t, apitest.GetError(resume()))
+	}
+}
+
+// A gateway of release 0.5.0 would refuse a token of a reserved epoch, and its revocation would not end it.
+func TestVersion7ReservesNoEpoch(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPairInVersion(t, machine.VersionReservedEpochs-1)
+	resume := p.pauseRevocation(ctx, t, 1, &pb.RevokeTokenRequest{Participant: "alice"})
+	if issued, err := p.operators[0].IssueToken(ctx, newIssueRequest("alice")); err != nil || issued.Identity.Epoch != 0 {
+		t.Errorf("IssueToken = {%v}, %v; expected epoch=0", issued.GetIdentity(), err)
+	}
+	require.NoError(t, apitest.GetError(resume()))
+}
+
 func TestTokenIsValidOnlyInThePresentEpoch(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)

@@ -328,17 +328,17 @@ func TestAnyTwoQuorumsShareALedger(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDelayedAttemptBesideAnotherRevocationEndsNoLaterToken(t *testing.T) {
+func TestKnownIssueAttemptWithoutAQuorumBesideAnotherRevocationEndsNoLaterToken(t *testing.T) {
 	t.Parallel()
 	s := &Service{revocations: newRevocationSet(func(*pb.RevokedToken) {})}
-	buildEntries := func(callKey string) []*pb.RevokedToken {
+	buildEntries := func(callKey string, isFinal bool) []*pb.RevokedToken {
 		action := &pb.OperatorAction{Participant: "alice", TimeMs: time.Now().UnixMilli()}
-		entries, _ := (&memberRevocation{service: s, action: action, callKey: callKey}).buildEntries(true)
+		entries, _ := (&memberRevocation{service: s, action: action, callKey: callKey}).buildEntries(isFinal)
 		return entries
 	}
-	succeedingAttempt := buildEntries("repeated")
-	s.revocations.addEntries(0, buildEntries("other")...)
-	delayedAttempt := buildEntries("repeated")
+	succeedingAttempt := buildEntries("repeated", true)
+	s.revocations.addEntries(0, buildEntries("other", true)...)
+	delayedAttempt := buildEntries("repeated", false)
 	s.revocations.addEntries(0, succeedingAttempt...)
 	later := auth.Claims{Scope: auth.ScopeParticipant, Subject: "alice", Epoch: s.revocations.getEpoch("alice")}
 	s.revocations.addEntries(0, delayedAttempt...)

@@ -102,15 +102,18 @@ func (r *replicator) isStoredOnQuorum(id string) bool {
 }
 
 // hasEpochs reports whether a ledger logs machine.VersionTokenEpochs, which shows that every gateway checks epochs.
-func (r *replicator) hasEpochs() bool {
-	return slices.ContainsFunc(r.groups.Ledgers, func(ledger *groupclient.Ledger) bool {
-		return ledger.Client.GetVersion() >= machine.VersionTokenEpochs
-	})
+func (r *replicator) hasEpochs() bool { return r.hasVersion(machine.VersionTokenEpochs) }
+
+// hasVersion reports whether a ledger logs version or a later one.
+func (r *replicator) hasVersion(version uint8) bool {
+	return slices.ContainsFunc(r.groups.Ledgers, func(ledger *groupclient.Ledger) bool { return ledger.Client.GetVersion() >= version })
 }
 
 // storeEntries adds entries to the set, and fails unless a ledger stores them. If they revoke the tokens of participant,
-// it needs a quorum. It returns the ledgers that had not stored them groupclient.ProbeTimeout after that.
-func (r *replicator) storeEntries(entries []*pb.RevokedToken, participant string) (unreachable []uint32, _ *pb.Error) {
+// it needs a quorum. It returns the ledgers that had not stored them gracePeriod after that.
+func (r *replicator) storeEntries(
+	entries []*pb.RevokedToken, participant string, gracePeriod time.Duration,
+) (unreachable []uint32, _ *pb.Error) {
 	// The entries act on this gateway at once, even if the revoked token keeps every ledger from answering.
 	r.revocations.addEntries(0, entries...)
 	isEnough := ledgerSet.hasAnyLedger
@@ -122,7 +125,7 @@ func (r *replicator) storeEntries(entries []*pb.RevokedToken, participant string
 	}
 	stored, err := callLedgers(r.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		return storeOnLedger(ledger, append(r.revocations.listMissing(ledger.Number, isEarlierCall), entries...))
-	}, isEnough, groupclient.ProbeTimeout)
+	}, isEnough, gracePeriod)
 	switch {
 	case stored == 0:
 		return nil, pb.NewError(apierror.Unavailable, "only this gateway is known to have the revocation: %s", err.Message)

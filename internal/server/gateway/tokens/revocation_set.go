@@ -68,6 +68,11 @@ func (s *revocationSet) getEpoch(participant string) uint64 {
 	return s.getEntry(epochPrefix + digestMember(participant)).GetEpoch()
 }
 
+// getIssueEpoch returns the epoch of a new token of participant, which is the latest one that has begun or is reserved.
+func (s *revocationSet) getIssueEpoch(participant string) uint64 {
+	return max(s.getEpoch(participant), s.getEntry(reservedPrefix+digestMember(participant)).GetEpoch())
+}
+
 func (s *revocationSet) isRevoked(claims auth.Claims) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/gateway/members"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -138,7 +139,7 @@ func (s *Service) storeRevocation(
 		tasks.Go(func() { _ = s.actions.SendActions(context.WithoutCancel(ctx), buildActionBatch(entries[0])) })
 	}
 	access.LogAction(ctx, s.config.Logger, "token revoked", "revocation_id", entries[0].TokenId, "participant", participant)
-	unreachableLedgers, err := s.replicator.storeEntries(entries, participant)
+	unreachableLedgers, err := s.replicator.storeEntries(entries, participant, groupclient.ProbeTimeout)
 	if err == nil {
 		s.announceRevocation(unreachableLedgers)
 	}

@@ -10,6 +10,7 @@ package tokens
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,6 +92,9 @@ func (s *Service) CheckLoaded() error {
 func (s *Service) applyEntry(entry *pb.RevokedToken) {
 	if entry.RemovedMember != "" {
 		s.members.Cache.AddRemoval(entry.RemovedMember, entry.RemovalSequence)
+	}
+	if strings.HasPrefix(entry.TokenId, reservationPrefix) {
+		return
 	}
 	if entry.Action != nil && time.Since(time.UnixMilli(entry.Action.TimeMs)) <= s.config.GetSettings().HistoryRetention {
 		s.actions.AddBatch(buildActionBatch(entry))

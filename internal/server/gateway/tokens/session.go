@@ -125,14 +125,14 @@ func addEndAge(rejection *pb.Error, endedAt time.Time) *pb.Error {
 	return rejection
 }
 
-// checkEpoch refuses a token whose epoch has not begun, because the next revocation of its member would not end it.
+// checkEpoch refuses a token whose epoch is neither begun nor reserved, because the next revocation of its member would not end it.
 func (s *Service) checkEpoch(ctx context.Context, claims auth.Claims) *pb.Error {
-	if claims.Epoch == 0 || claims.Epoch <= s.revocations.getEpoch(claims.Subject) {
+	if claims.Epoch == 0 || claims.Epoch <= s.revocations.getIssueEpoch(claims.Subject) {
 		return nil
 	}
 	// Another gateway may have issued the token since the last poll.
 	err := s.replicator.readQuorumShared(ctx)
-	if epoch := s.revocations.getEpoch(claims.Subject); claims.Epoch > epoch {
+	if epoch := s.revocations.getIssueEpoch(claims.Subject); claims.Epoch > epoch {
 		return cmp.Or(err, pb.NewError(apierror.Unauthenticated, "the token has epoch=%d, but participant=%q is in epoch=%d",
 			claims.Epoch, claims.Subject, epoch))
 	}
