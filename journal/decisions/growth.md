@@ -45,7 +45,9 @@ with four. The initial shards still decode and log every submission. The finder'
 any shard, so found cycles scale fully.
 
 While an earlier shard of an ID is down, a gateway refuses its submission although the added shard runs (`TestKnownIssueAddedShardSettlesASubmissionWithoutTheInitialShard`).
-The added shard could read the ID on the ledgers instead, as a shard does after a loss. That was not built: with one more ledger down, a reuse would settle where it is now refused, which trades
+One attempt had the gateway forward a submission to the next shard once the earlier one had been silent for 5 s without having accepted it. That passed the test, but in 4 of the 60 seeds of
+`TestSeeds` (15, 22, 33 and 46) an ID that already had an attempt was started again, so it was reverted.
+The added shard could also read the ID on the ledgers, as a shard does after a loss. That was not built: with one more ledger down, a reuse would settle where it is now refused, which trades
 an allowed refusal for a wrong answer. A safe fix must copy the earlier shard's used IDs, which no longer grow once it has logged the new count.
 
 ## What else depended on the counts

@@ -54,3 +54,7 @@ although the outcome was derivable by then, the audit lists the cycle instead of
 A derived refusal has no reason (`TestKnownIssueRefusalWithoutTheShardHasAReason`). If the shard keeps its specific reasons, [no protocol](../bugs/outcomes/one-id-two-verdicts.md#two-reasons-despite-a-common-ledger)
 gives both sides of a partition the same one, and a reason that changes later was the earlier bug. Lists and streams omit such a refusal because their order is the shard's log. A list could add the refusals that the
 ledgers keep for the shard, but that has not been built.
+
+**Failed attempt.** A derived refusal kept the ledgers' reason unless it listed an unread or awaited ledger. The simulation's rule was relaxed to allow such a reason, and still required that it never changes.
+In 10 of the 60 seeds of `TestSeeds` one refusal then had two reasons, in either order. In seed 4 the shard had logged `LEDGER_UNAVAILABLE`, and a gateway later derived
+`COORDINATOR_UNAVAILABLE`. It was reverted. A cycle ID was not tried.

@@ -325,6 +325,24 @@ func TestLedgerAddedAfterRestoreRefusesEarlierCursor(t *testing.T) {
 	}
 }
 
+func TestClientWithoutClusterIDResumesOnARestoredCluster(t *testing.T) {
+	t.Parallel()
+	original := clustertest.Start(t, archivedProfile...)
+	backup, _ := createBackup(t, original)
+	original.Kill()
+	restored, _ := restoreBackup(t, backup, archivedProfile)
+	api := restored.NewOperatorClient()
+	resumeLedger(t, api, "resume")
+	result, err := api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "member-debtor", Amount: 1, RequestId: "new"})
+	requireNoError(t, err)
+	errAccepted := errors.New("the cursor is accepted")
+	err = api.FollowLedger(t.Context(), &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: result.Cursor},
+		func(*pb.LedgerEventBatch) error { return errAccepted })
+	if !errors.Is(err, errAccepted) {
+		t.Errorf("after_cursor=%d of the restored cluster has error=%v, expected its stream", result.Cursor, err)
+	}
+}
+
 // requirePausedUntilResumed checks that a restored cluster settles a cycle only after an operator resumes its ledgers.
 func requirePausedUntilResumed(t *testing.T, api *client.Client) {
 	t.Helper()

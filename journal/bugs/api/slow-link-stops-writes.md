@@ -10,9 +10,17 @@
 
 **Left.** Beyond 2.5 s no answer is recent enough, so writes are refused. The gateway is then not ready, and its clients leave it.
 
-**Considered.** A write could wait for a poll that began at most 2.5 s before the write *arrived*, instead of before it is sent. That keeps the promise, because the
-write is then concurrent with every revocation that the poll has missed. But a write's own timeout is 3 s plus the commit delay, so the limit would only move
-from 2.5 s to about 3 s, and each message of a stream would wait up to 1 s for its own poll. It was not built.
+**Failed attempts.** A write waited for a poll that began at most 2.5 s before the write *arrived*, instead of before it is sent. The write is then concurrent with every
+revocation that the poll has missed. That passed the expected failure below. Two timeouts of the slow polls were tried on real processes, with 20 deposits through
+a gateway whose ledger was behind a delaying proxy:
+
+| Round trip | Unchanged | Timeout of 5 s | Timeout of 3 s |
+|---|---|---|---|
+| 2.6 and 2.8 s | Not ready, all refused | Ready, all confirmed | Ready, all confirmed, but `IssueToken` for a member fails |
+| 3.2 s | Not ready, all refused | Ready, all `UNAVAILABLE` although applied | Not ready, all refused |
+
+A write's own timeout is 3 s plus the commit delay, so the limit only moves by half a second. In return, clients stay on a gateway that cannot serve every call, which they
+now leave for a healthy one. Both were reverted. A fix needs all of the gateway's timeouts to follow the round trip, including the 2.5 s within which a revocation must act.
 
 **Tests.** `TestWritesAreAdmittedWithARoundTripAboveTheProbeTimeout`, and the expected failure
 `TestKnownIssueWritesAreAdmittedWithARoundTripAboveTheRevocationDelay`.

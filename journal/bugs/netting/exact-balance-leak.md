@@ -28,7 +28,17 @@ A partial intraday payment is the same case with one hop. The brief's promises d
 | Option | Verdict |
 |---|---|
 | A secret share of the present balance stays unused | Hides nothing. The next cycle starts from what is left, so the sum converges to B. |
-| A secret share of the highest balance stays unused | Hides B to within that share. It leaves that share of every scarce account idle, up to 3% for today's rounding, and fundable cycles open for good. A debtor that has deposited exactly what it must pay would not pay. Not built. |
+| A secret share of the highest balance stays unused | Hides B to within that share. It leaves that share of every scarce account idle, up to 3% for today's rounding, and fundable cycles open for good. [Built and reverted](#failed-attempt). |
 | The member sets a `cash_reserve` | Exists, and has the same effect for that member alone. It is no default, so it is no fix. |
 
 M learns only a balance that it has received in full, and for which it has paid as much. `TestKnownIssueAmountsOfCyclesRevealNoExactBalance` shows it.
+
+## Failed attempt
+
+The finder kept each account's highest balance. While an account's funds did not cover its debts, it left a pseudo-random part of up to 1/64 of that balance unused. The prototype derived the part
+from the balance; a real one would need a secret that outlasts a takeover. Intraday payments were not changed.
+
+It passed the test above, and failed 20 other tests of the finder. `TestConcurrentWorkersLeaveNoFundableCycle` found fundable cycles beside an idle finder, and
+`TestDepositClearsAtLeastItsQuoteOnRandomBooks` a deposit that cleared less than its quote. `TestRetractedCyclesDoNotRevealABalance` failed too, because the rounded amounts
+then depended on the exact balance. The loss of value was small: 1.3405e13 instead of 1.3414e13, in one run each of
+`bench/netting -shape tiered -rate 5000 -duration 20s -liquidity 0.1 -liquidity-range 0.15`. It was reverted, because any hidden remainder breaks the promise of step 1.

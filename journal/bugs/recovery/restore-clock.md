@@ -55,4 +55,6 @@ so neither was kept. A right clock one second after a restore gives the same inp
 
 A client now [sends the cluster's ID with its cursor](../../decisions/continuous-backup.md), so the refusal needs no clock. Both cases remain for a client that sends no ID.
 
-Refusing every later cursor that comes without an ID was considered again. After any restore, such a client could then never resume a stream, even with a cursor of the restored cluster. That trades four faults for one, and was not built.
+**Third attempt.** A restored cluster treated a cursor without an ID as one of its predecessor, and so refused every one past the backup, whatever the clock. After one restore with a right clock,
+such a client could then not resume from a cursor of the restored cluster itself (`TestClientWithoutClusterIDResumesOnARestoredCluster`).
+`TestLedgerAddedAfterRestoreRefusesEarlierCursor` failed too. That trades four faults for one, so it was reverted.
