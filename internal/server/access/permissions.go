@@ -81,6 +81,11 @@ var selfCheckedReads = map[string]bool{
 // added read-only method.
 func NeedsResponseCheck(method string) bool { return !selfCheckedReads[method] && IsReadOnly(method) }
 
+// ReadsCycles reports whether method reads the outcomes of cycles, which are due also while no ledger answers.
+func ReadsCycles(method string) bool {
+	return slices.Contains([]string{"GetCycle", "WatchCycle", "ListCycles", "StreamCycles"}, method)
+}
+
 // SeesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes but AttestEvents.
 func (c *Caller) SeesEverything() bool {
 	return c.IsOperator() || c.Claims.Scope == auth.ScopeAuditor

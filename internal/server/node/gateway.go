@@ -52,7 +52,7 @@ func startGateway(e *Environment) error {
 	if err != nil {
 		return err
 	}
-	pb.RegisterRevocationServiceServer(e.Server, tokens.RevocationServer{Fetch: service.FetchRevocations})
+	pb.RegisterRevocationServiceServer(e.Server, tokens.RevocationServer{Fetch: service.FetchRevocations, AcceptsToken: service.AcceptsToken})
 	listener, err := e.ListenAPI()
 	if err != nil {
 		return err

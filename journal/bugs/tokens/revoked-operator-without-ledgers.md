@@ -20,7 +20,8 @@ gateway only. When a ledger answers, it is passed on, or dropped if its caller i
 
 ## Still open
 
-Such a gateway also withholds a cycle that its shard has logged (`TestKnownIssueGatewayWithoutLedgersReadsCyclesFromTheirShard`). Let it reach only the shards. In E1 every ledger is down, and the caller's token is valid.
+Such a gateway [reads cycles](gateway-without-ledgers-withholds-cycles.md) only while it reaches every other gateway (`TestKnownIssueGatewayWithoutLedgersAndAnotherGatewayReadsCycles`).
+Let it reach only the shards. In E1 every ledger is down, and the caller's token is valid.
 In E2 the ledgers run beyond a partition, where another gateway has confirmed that token's revocation, as it does while shard 1 is unreachable. The gateway and the shards hold the same in both. An answer in E1 is
 therefore an answer to a revoked token in E2, with every member's cycles if that is an operator's. The client gets the outcome from any gateway that hears a ledger.
 

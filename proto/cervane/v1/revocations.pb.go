@@ -101,6 +101,86 @@ func (*ReadRevocationsResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_revocations_proto_rawDescGZIP(), []int{1}
 }
 
+type CheckTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTokenRequest) Reset() {
+	*x = CheckTokenRequest{}
+	mi := &file_cervane_v1_revocations_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTokenRequest) ProtoMessage() {}
+
+func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_revocations_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
+func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_revocations_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckTokenRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type CheckTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTokenResponse) Reset() {
+	*x = CheckTokenResponse{}
+	mi := &file_cervane_v1_revocations_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTokenResponse) ProtoMessage() {}
+
+func (x *CheckTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_revocations_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTokenResponse.ProtoReflect.Descriptor instead.
+func (*CheckTokenResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_revocations_proto_rawDescGZIP(), []int{3}
+}
+
 var File_cervane_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_revocations_proto_rawDesc = "" +
@@ -109,9 +189,14 @@ const file_cervane_v1_revocations_proto_rawDesc = "" +
 	"cervane.v1\"2\n" +
 	"\x16ReadRevocationsRequest\x12\x18\n" +
 	"\aledgers\x18\x01 \x03(\rR\aledgers\"\x19\n" +
-	"\x17ReadRevocationsResponse2o\n" +
+	"\x17ReadRevocationsResponse\")\n" +
+	"\x11CheckTokenRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x14\n" +
+	"\x12CheckTokenResponse2\xbc\x01\n" +
 	"\x11RevocationService\x12Z\n" +
-	"\x0fReadRevocations\x12\".cervane.v1.ReadRevocationsRequest\x1a#.cervane.v1.ReadRevocationsResponseB\xa7\x01\n" +
+	"\x0fReadRevocations\x12\".cervane.v1.ReadRevocationsRequest\x1a#.cervane.v1.ReadRevocationsResponse\x12K\n" +
+	"\n" +
+	"CheckToken\x12\x1d.cervane.v1.CheckTokenRequest\x1a\x1e.cervane.v1.CheckTokenResponseB\xa7\x01\n" +
 	"\x0ecom.cervane.v1B\x10RevocationsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
@@ -128,16 +213,20 @@ func file_cervane_v1_revocations_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_revocations_proto_rawDescData
 }
 
-var file_cervane_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_cervane_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cervane_v1_revocations_proto_goTypes = []any{
 	(*ReadRevocationsRequest)(nil),  // 0: cervane.v1.ReadRevocationsRequest
 	(*ReadRevocationsResponse)(nil), // 1: cervane.v1.ReadRevocationsResponse
+	(*CheckTokenRequest)(nil),       // 2: cervane.v1.CheckTokenRequest
+	(*CheckTokenResponse)(nil),      // 3: cervane.v1.CheckTokenResponse
 }
 var file_cervane_v1_revocations_proto_depIdxs = []int32{
 	0, // 0: cervane.v1.RevocationService.ReadRevocations:input_type -> cervane.v1.ReadRevocationsRequest
-	1, // 1: cervane.v1.RevocationService.ReadRevocations:output_type -> cervane.v1.ReadRevocationsResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: cervane.v1.RevocationService.CheckToken:input_type -> cervane.v1.CheckTokenRequest
+	1, // 2: cervane.v1.RevocationService.ReadRevocations:output_type -> cervane.v1.ReadRevocationsResponse
+	3, // 3: cervane.v1.RevocationService.CheckToken:output_type -> cervane.v1.CheckTokenResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -154,7 +243,7 @@ func file_cervane_v1_revocations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_revocations_proto_rawDesc), len(file_cervane_v1_revocations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

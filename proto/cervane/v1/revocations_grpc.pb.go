@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	RevocationService_ReadRevocations_FullMethodName = "/cervane.v1.RevocationService/ReadRevocations"
+	RevocationService_CheckToken_FullMethodName      = "/cervane.v1.RevocationService/CheckToken"
 )
 
 // RevocationServiceClient is the client API for RevocationService service.
@@ -30,6 +31,8 @@ const (
 type RevocationServiceClient interface {
 	// ReadRevocations succeeds once the gateway applies every revocation that one of the ledgers had stored before the call.
 	ReadRevocations(ctx context.Context, in *ReadRevocationsRequest, opts ...grpc.CallOption) (*ReadRevocationsResponse, error)
+	// CheckToken succeeds if the gateway has read a ledger since its start, and knows of no end of the token.
+	CheckToken(ctx context.Context, in *CheckTokenRequest, opts ...grpc.CallOption) (*CheckTokenResponse, error)
 }
 
 type revocationServiceClient struct {
@@ -50,6 +53,16 @@ func (c *revocationServiceClient) ReadRevocations(ctx context.Context, in *ReadR
 	return out, nil
 }
 
+func (c *revocationServiceClient) CheckToken(ctx context.Context, in *CheckTokenRequest, opts ...grpc.CallOption) (*CheckTokenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckTokenResponse)
+	err := c.cc.Invoke(ctx, RevocationService_CheckToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RevocationServiceServer is the server API for RevocationService service.
 // All implementations must embed UnimplementedRevocationServiceServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *revocationServiceClient) ReadRevocations(ctx context.Context, in *ReadR
 type RevocationServiceServer interface {
 	// ReadRevocations succeeds once the gateway applies every revocation that one of the ledgers had stored before the call.
 	ReadRevocations(context.Context, *ReadRevocationsRequest) (*ReadRevocationsResponse, error)
+	// CheckToken succeeds if the gateway has read a ledger since its start, and knows of no end of the token.
+	CheckToken(context.Context, *CheckTokenRequest) (*CheckTokenResponse, error)
 	mustEmbedUnimplementedRevocationServiceServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedRevocationServiceServer struct{}
 
 func (UnimplementedRevocationServiceServer) ReadRevocations(context.Context, *ReadRevocationsRequest) (*ReadRevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadRevocations not implemented")
+}
+func (UnimplementedRevocationServiceServer) CheckToken(context.Context, *CheckTokenRequest) (*CheckTokenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckToken not implemented")
 }
 func (UnimplementedRevocationServiceServer) mustEmbedUnimplementedRevocationServiceServer() {}
 func (UnimplementedRevocationServiceServer) testEmbeddedByValue()                           {}
@@ -110,6 +128,24 @@ func _RevocationService_ReadRevocations_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RevocationService_CheckToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RevocationServiceServer).CheckToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RevocationService_CheckToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RevocationServiceServer).CheckToken(ctx, req.(*CheckTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RevocationService_ServiceDesc is the grpc.ServiceDesc for RevocationService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var RevocationService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadRevocations",
 			Handler:    _RevocationService_ReadRevocations_Handler,
+		},
+		{
+			MethodName: "CheckToken",
+			Handler:    _RevocationService_CheckToken_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -2,12 +2,14 @@ package tokens
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -53,11 +55,30 @@ func (s *Service) FetchRevocations(ctx context.Context, ledgers []uint32) *pb.Er
 	return err
 }
 
+// checkOtherGateways reports whether every other gateway accepts token. A gateway knows a revocation before it confirms it,
+// so none of them has confirmed one of token since its start, at which it has read a ledger.
+func (s *Service) checkOtherGateways(ctx context.Context, token string) bool {
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+	defer cancel()
+	errs := concurrent.MapItems(s.config.ListOtherGateways(), func(peer pb.RevocationServiceClient) error {
+		_, err := peer.CheckToken(ctx, &pb.CheckTokenRequest{Token: token})
+		return err
+	})
+	return errors.Join(errs...) == nil
+}
+
+// AcceptsToken reports whether the service has read a ledger since its start, and knows of no end of token.
+func (s *Service) AcceptsToken(token string) bool {
+	return s.replicator.isLoaded.Load() && s.PeekCaller(token) != nil
+}
+
 // RevocationServer implements pb.RevocationServiceServer.
 type RevocationServer struct {
 	pb.UnimplementedRevocationServiceServer
 	// Fetch is Service.FetchRevocations.
 	Fetch func(ctx context.Context, ledgers []uint32) *pb.Error
+	// AcceptsToken is Service.AcceptsToken.
+	AcceptsToken func(token string) bool
 }
 
 // ReadRevocations implements pb.RevocationServiceServer.
@@ -69,4 +90,15 @@ func (s RevocationServer) ReadRevocations(ctx context.Context, request *pb.ReadR
 		return nil, status.Error(codes.Unavailable, err.Message)
 	}
 	return &pb.ReadRevocationsResponse{}, nil
+}
+
+// CheckToken implements pb.RevocationServiceServer.
+func (s RevocationServer) CheckToken(ctx context.Context, request *pb.CheckTokenRequest) (*pb.CheckTokenResponse, error) {
+	if err := auth.RequireRole(ctx, config.RoleGateway); err != nil {
+		return nil, err
+	}
+	if !s.AcceptsToken(request.Token) {
+		return nil, status.Error(codes.FailedPrecondition, "the token has ended, or the gateway has read no ledger")
+	}
+	return &pb.CheckTokenResponse{}, nil
 }

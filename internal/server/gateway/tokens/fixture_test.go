@@ -2,6 +2,7 @@ package tokens_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -66,9 +67,23 @@ func (l revocationLog) Handle(_ context.Context, record slog.Record) error {
 }
 
 // directPeer is a pb.RevocationServiceClient without a connection.
-type directPeer struct{ gateway *gateway.Gateway }
+// Unless isConnected, it ignores announcements, as if they had timed out, and fails each check.
+type directPeer struct {
+	gateway     *gateway.Gateway
+	isConnected bool
+}
+
+func (p directPeer) CheckToken(_ context.Context, request *pb.CheckTokenRequest, _ ...grpc.CallOption) (*pb.CheckTokenResponse, error) {
+	if !p.isConnected || !p.gateway.AcceptsToken(request.Token) {
+		return nil, errors.New("the token is not accepted")
+	}
+	return &pb.CheckTokenResponse{}, nil
+}
 
 func (p directPeer) ReadRevocations(ctx context.Context, request *pb.ReadRevocationsRequest, _ ...grpc.CallOption) (*pb.ReadRevocationsResponse, error) {
+	if !p.isConnected {
+		return &pb.ReadRevocationsResponse{}, nil
+	}
 	if err := p.gateway.FetchRevocations(ctx, request.Ledgers); err != nil {
 		return nil, err
 	}
@@ -152,10 +167,7 @@ func startGatewayPairInVersion(t *testing.T, version uint32) (context.Context, *
 			Ledgers: []*replica.Client{ledgerClient}, Shards: []*replica.Client{shard.Client},
 			TokenIssuer: issuer, TokenVerifier: verifier,
 			ListOtherGateways: func() []pb.RevocationServiceClient {
-				if !p.areConnected {
-					return nil
-				}
-				return []pb.RevocationServiceClient{directPeer{p.gateways[1-index]}}
+				return []pb.RevocationServiceClient{directPeer{p.gateways[1-index], p.areConnected}}
 			},
 			Logger: slog.New(revocationLog{slog.DiscardHandler, p}), Registerer: prometheus.NewRegistry(),
 		})

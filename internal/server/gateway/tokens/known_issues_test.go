@@ -36,7 +36,7 @@ func TestKnownIssueRevokedTokenReadsNothingBeyondAPartition(t *testing.T) {
 	knownissue.ExpectFailure(t, "has read balance=5", failure)
 }
 
-func TestKnownIssueGatewayWithoutLedgersReadsCyclesFromTheirShard(t *testing.T) {
+func TestKnownIssueGatewayWithoutLedgersAndAnotherGatewayReadsCycles(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)
 	p.ledgerFilter.blockAllQueries()

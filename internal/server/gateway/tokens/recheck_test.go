@@ -2,15 +2,20 @@ package tokens_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
@@ -158,14 +163,49 @@ func TestRevokedTokenGetsNoDataOfAShardBeforeThePoll(t *testing.T) {
 	require.NoError(t, apitest.GetError(p.operators[1].ListMembers(ctx, &pb.ListMembersRequest{})))
 }
 
+func TestGatewayWithoutLedgersReadsCyclesFromTheirShard(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.TwoGateways...), apitest.NewTestContext(t)
+	f.Operator = f.NewGatewayClient(t, 1)
+	f.SubmitAndExpect(t, apitest.NewSubmission("refused", 5, 1, 1), pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	leaked, request := issueOperatorToken(t, f.Operator, "leaked").Token, &pb.GetCycleRequest{SubmissionId: "refused"}
+	require.NoError(t, checkToken(ctx, f.NewGatewayClient(t, 0)))
+	api := f.NewClient(t, func(config *client.Config) { config.Addresses, config.RetryTimeout = config.Addresses[:1], -1 })
+
+	// The first gateway misses the revocation, whose confirmation outlasts its last poll.
+	_, endPartition := f.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "gateway-1"})
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: leaked})))
+	f.KillNodes("ledger/1")
+	endPartition()
+	clustertest.WaitUntil(t, func() error { return apitest.GetError(api.ListCycles(ctx, &pb.ListCyclesRequest{})) })
+	if cycle, err := api.GetCycle(ctx, request); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_REFUSED {
+		t.Errorf("GetCycle = {%v}, %v; expected REFUSED", cycle, err)
+	}
+	require.NoError(t, getFirstMessageError(api.WatchCycle(ctx, request)))
+	apitest.ExpectError(t, apitest.GetError(api.WithToken(leaked).GetCycle(ctx, request)), apierror.Unavailable, gateErrorText)
+
+	// The restarted gateway has lost the revocation too.
+	f.KillNodes("gateway-2")()
+	restarted := f.NewClient(t, func(config *client.Config) { config.Addresses, config.RetryTimeout = config.Addresses[1:], -1 })
+	clustertest.WaitUntil(t, func() error {
+		if err := checkToken(ctx, restarted); !strings.Contains(fmt.Sprint(err), gateErrorText) {
+			return fmt.Errorf("the restarted gateway has error=%w, expected %q", err, gateErrorText)
+		}
+		return nil
+	})
+	apitest.ExpectError(t, apitest.GetError(api.WithToken(leaked).GetCycle(ctx, request)), apierror.Unavailable, gateErrorText)
+}
+
+// The other gateway may have confirmed a revocation beyond a partition.
 func TestGatewayWithoutLedgersServesNoDataOfShardsAndFinders(t *testing.T) {
 	t.Parallel()
-	f, ctx := apitest.StartFixture(t, "replica_count=1", "ledger_count=2"), apitest.NewTestContext(t)
+	f, ctx := apitest.StartFixture(t, "replica_count=1", "ledger_count=2", "gateway_count=2"), apitest.NewTestContext(t)
 	// The cycle is refused, because it has no debts.
 	f.SubmitAndExpect(t, apitest.NewSubmission("refused", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_REFUSED)
 	api, cycle := f.NewClientWithoutRetries(t), &pb.GetCycleRequest{SubmissionId: "refused"}
 	f.KillNodes("ledger/1")
 	f.KillNodes("ledger/2")
+	f.KillNodes("gateway-2")
 	// The gateway's last answer from a ledger must be older than 2.5 s.
 	time.Sleep(3 * time.Second)
 	var calls sync.WaitGroup

@@ -56,6 +56,9 @@ func (s *Service) StartSession(
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	started := &session{replicator: s.replicator, claims: verified.claims, cancel: cancel}
+	if access.ReadsCycles(method) {
+		started.checkOtherGateways = func(ctx context.Context) bool { return s.checkOtherGateways(ctx, token) }
+	}
 	if !s.revocations.addSession(started) {
 		cancel(nil)
 		return nil, nil, addEndAge(errTokenRevoked, s.revocations.getRevocationTime(verified.claims))
@@ -142,11 +145,14 @@ func (s *Service) checkEpoch(ctx context.Context, claims auth.Claims) *pb.Error 
 // session is one call in progress. It implements access.Session.
 //
 // While no ledger has answered a poll within revocationDelay, the token may be revoked without this gateway's knowledge.
-// A call then sends no write, and gets data only after a read of the revocations that follows that data.
+// A call then sends no write, and gets data only after a read of the revocations that follows that data. For
+// cycles, a check by all other gateways can replace that read.
 type session struct {
 	replicator *replicator
 	claims     auth.Claims
 	cancel     context.CancelCauseFunc
+	// checkOtherGateways is nil unless the call reads cycles.
+	checkOtherGateways func(context.Context) bool
 	// writeDeadline is shared by a stream's messages during one outage, and else zero.
 	writeDeadline time.Time
 	// The records up to checkedCursor precede this session's last read of the revocations, which is valid until checkExpiry.
@@ -210,7 +216,7 @@ func (s *session) RecheckRecord(ctx context.Context, ledger uint32, cursor uint6
 }
 
 func (s *session) RecheckResponse(ctx context.Context) *pb.Error {
-	if s.replicator.lastAnswer.isRecent() {
+	if s.replicator.lastAnswer.isRecent() || s.checkOtherGateways != nil && s.checkOtherGateways(ctx) {
 		return access.GetTokenEnd(ctx)
 	}
 	_, err := callLedgers(s.replicator.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
