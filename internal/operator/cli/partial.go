@@ -19,8 +19,8 @@ import (
 
 const (
 	partialClosePollInterval = 500 * time.Millisecond
-	// maxSiblingWait is how long "day close" waits for a fenced ledger that may have cycles in doubt with one that is down.
-	maxSiblingWait = 10 * time.Second
+	// maxStallWait is how long "day close" waits for a stalled day. It covers the closer's timeouts with a shard that is down.
+	maxStallWait = 30 * time.Second
 )
 
 // newPartialError returns nil if no ledger is omitted.
@@ -77,25 +77,16 @@ func closeReachableLedgers(s *session, request *pb.CloseDayRequest) (*pb.Busines
 			// completeError says that the close may have begun.
 			return nil, errors.Join(completeError, err)
 		}
-		if !awaitsOnlySiblings(s, day) {
+		if !day.IsStalled {
 			waitStart = time.Now()
 		}
-		if day.Phase == pb.DayClosed || time.Since(waitStart) > maxSiblingWait {
+		if day.Phase == pb.DayClosed || time.Since(waitStart) > maxStallWait {
 			return day, nil
 		}
 		if !wait.SleepUnlessDone(s.ctx, partialClosePollInterval) {
 			return nil, s.ctx.Err()
 		}
 	}
-}
-
-// awaitsOnlySiblings reports whether day is fenced, and closed in each currency whose ledgers all answer.
-func awaitsOnlySiblings(s *session, day *pb.BusinessDay) bool {
-	_, unclosed := splitClosedLedgers(day)
-	return day.Phase >= pb.DayFenced && !slices.ContainsFunc(unclosed, func(ledger uint32) bool {
-		isSibling := func(other uint32) bool { return s.getCurrency(other) == s.getCurrency(ledger) }
-		return !slices.ContainsFunc(day.UnreachableLedgers, isSibling)
-	})
 }
 
 // findDownLedgers returns the ledgers that answer neither a probe nor a read that can outlast an election.

@@ -20,6 +20,8 @@ type Calendar struct {
 	UnreachableLedgers []uint32
 	// incompleteLedgers await their lost legs, and take no step of a close until then.
 	incompleteLedgers []uint32
+	// leasedLedgers have a day whose statements a gateway is building.
+	leasedLedgers []uint32
 	// leadLedger is ledger 1, or else the standby ledger if that has answered with a copy of the calendar, or else 0.
 	leadLedger uint32
 	// timeMS is the clock of the lead ledger, and standbyTimeMS that of the standby ledger, or 0.
@@ -165,6 +167,14 @@ func (c *Calendar) mergeActiveDay(date uint32) *pb.LedgerDay {
 	return merged
 }
 
+// hasStepInProgress reports whether an active ledger has yet to fence date, or is having its statements built.
+func (c *Calendar) hasStepInProgress(date, ledgerCount uint32) bool {
+	return slices.ContainsFunc(c.listActiveLedgers(date, ledgerCount), func(ledger uint32) bool {
+		phase := c.States[ledger-1].FindDay(date).GetPhase()
+		return phase < pb.DayFenced || phase == pb.DayFenced && slices.Contains(c.leasedLedgers, ledger)
+	})
+}
+
 func (c *Calendar) countReachable() int { return len(c.States) - len(c.UnreachableLedgers) }
 
 // storeDay records the result of a command on a reachable ledger. Calls for different ledgers may be concurrent.
@@ -220,6 +230,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		}
 		if result.GetDay().GetAwaitsCompletion() {
 			calendar.incompleteLedgers = append(calendar.incompleteLedgers, uint32(index+1))
+		}
+		if slices.ContainsFunc(calendar.States[index].GetDays(), func(day *pb.LedgerDay) bool { return day.LeaseUntilMs > result.TimeMs }) {
+			calendar.leasedLedgers = append(calendar.leasedLedgers, uint32(index+1))
 		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
@@ -313,6 +326,7 @@ func (c *Calendar) describeDay(date, previousDate uint32, allowPartial bool) *pb
 	described := &pb.BusinessDay{
 		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
 		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: merged.Actor, UnreachableLedgers: absentLedgers,
+		IsStalled: len(absentLedgers) > 0 && merged.Phase != pb.DayClosed && !c.hasStepInProgress(date, merged.LedgerCount),
 	}
 	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
 		day := state.FindDay(date)

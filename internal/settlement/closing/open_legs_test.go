@@ -110,6 +110,40 @@ func TestOtherLedgersCloseWhileLegOutlastsDrain(t *testing.T) {
 	}
 }
 
+func TestDayIsStalledOnlyWithoutAStepInProgress(t *testing.T) {
+	for _, payDue := range []bool{false, true} {
+		f := newFixture(t)
+		f.closeDay(monday - 1)
+		f.lockLeg(1, "in doubt", monday, 30)
+		outage := f.startOutage(2)
+		expectStall := func(step string, expected bool) {
+			t.Helper()
+			if day, err := closing.ReadBegunDay(t.Context(), outage, monday, true); err != nil || day.IsStalled != expected {
+				t.Fatalf("pay_due=%t, %s: day={%v} and error=%v, expected is_stalled=%t", payDue, step, day, err, expected)
+			}
+		}
+		calendar, err := closing.ReadPartialCalendar(t.Context(), outage, monday)
+		if err == nil {
+			_, err = calendar.BeginClose(t.Context(), outage, &pb.LedgerDay{Date: monday, PayDue: payDue})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectStall("before the cut-off", false)
+		_ = outage.advanceBeyondLedgerWait()
+		expectStall("with a leg in doubt", true)
+		if !payDue {
+			f.applyText(1, `day {advance {date: 20822 ledger_count: 2 phase: DAY_PHASE_FENCED lease_holder: "gateway-2"}}`)
+			expectStall("with a lease", false)
+			f.runUntil(f.timeMS + 15_000)
+			expectStall("after the lease", true)
+		}
+		f.cancelLeg(1, buildReserve(1, "in doubt", monday, 30))
+		_ = outage.advanceBeyondLedgerWait()
+		expectStall("after the leg's end", false)
+	}
+}
+
 func TestPartialDayHasThePhaseOfTheActiveLedgers(t *testing.T) {
 	calendar := &closing.Calendar{UnreachableLedgers: []uint32{3}, States: []*pb.DayState{
 		{Days: []*pb.LedgerDay{{Date: monday, LedgerCount: 3, Phase: pb.DayClosed}}},

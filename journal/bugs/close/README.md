@@ -7,6 +7,7 @@
 - [A camt.053 reference named several entries](camt-reference-reused.md)
 - [A confirmed close or schedule was missing from the operators' actions](close-action-lost.md)
 - [A close between two captures of a backup gave wrong statements](close-between-captures.md)
+- [`day close` waited without end for a ledger of another currency](close-command-waits-for-a-trade.md)
 - [A close needed a restart after a full disk](close-needs-restart.md)
 - [A close never ended on a slow link](close-on-slow-link.md)
 - [A close read every open debt in one answer](close-open-state.md)

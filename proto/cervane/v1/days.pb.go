@@ -151,8 +151,11 @@ type BusinessDay struct {
 	// With allow_partial: the ledgers that did not answer, or that await their lost legs and have not closed the day.
 	// phase is then that of the ledgers with which the close continues, and not that of the day.
 	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With unreachable_ledgers: phase is not CLOSED, and no ledger has a step of the close in progress. That is brief
+	// between two steps, and lasts while a ledger waits for a cycle that it shares with an unreachable one.
+	IsStalled     bool `protobuf:"varint,8,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BusinessDay) Reset() {
@@ -232,6 +235,13 @@ func (x *BusinessDay) GetUnreachableLedgers() []uint32 {
 		return x.UnreachableLedgers
 	}
 	return nil
+}
+
+func (x *BusinessDay) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
 }
 
 type BusinessDayLedger struct {
@@ -3272,7 +3282,7 @@ var File_cervane_v1_days_proto protoreflect.FileDescriptor
 const file_cervane_v1_days_proto_rawDesc = "" +
 	"\n" +
 	"\x15cervane/v1/days.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\x9e\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xbd\x02\n" +
 	"\vBusinessDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12#\n" +
 	"\rprevious_date\x18\x02 \x01(\tR\fpreviousDate\x12*\n" +
@@ -3280,7 +3290,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\x127\n" +
 	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\x12'\n" +
 	"\x05actor\x18\x06 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12/\n" +
-	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\"\x91\x03\n" +
+	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\b \x01(\bR\tisStalled\"\x91\x03\n" +
 	"\x11BusinessDayLedger\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12$\n" +
