@@ -29,4 +29,14 @@ Before the first request, the time does not advance. If most of the groups' cloc
 ## Not changed
 
 A witness vouches for a copy if its file is older than the copy, by its own wall clock at the file's creation. A gateway that loses its disk and starts with a clock behind
-can therefore vouch for a copy from before a detachment. With the loss of the group, that takes four faults. It was found by reading, and not reproduced.
+can therefore vouch for a copy from before a detachment. With the loss of the group, that takes four faults. It was found by reading.
+`TestKnownIssueNewGatewayWithASlowClockConfirmsNoStaleCopy` reproduces it on real processes: the ledger serves without a confirmed deposit. Only the creation of the file runs inside the test, because no injected fault reaches that clock.
+
+No fix was built. These were considered:
+
+| Option | Why not |
+|---|---|
+| Compare the file's age instead of its time | It covers a clock that stays wrong, but not one that is corrected after the boot, which is the usual case. |
+| Date the file by the monotonic clock | That is lost at a restart between the creation and the correction. |
+| A witness vouches only for a group of which it has a commit | It needs no clock. But many witnesses never hear a given group, so an ordinary rebuild would need `accept-loss`. |
+| The archive stores a random ID of each witness's file with its copy | The complete fix. It needs a new exchange between every node and the archive, and a change of both formats. |

@@ -645,13 +645,17 @@ func TestPartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
 func TestKnownIssuePartitionFromEveryWitnessIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
 	t.Parallel()
 	started := rollBackGatewayAfterAPartition(t, firstShardIDs)
+	knownissue.ExpectFailure(t, "serves without a confirmed deposit", checkFencedOrComplete(t, started))
+}
+
+// checkFencedOrComplete returns an error if the cluster becomes ready without both of its confirmed deposits.
+func checkFencedOrComplete(t *testing.T, started *clustertest.Cluster) error {
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
-	var failure error
 	if started.WaitUntilReady(ctx) == nil && depositOnFirstLedger(t, started.NewOperatorClient(), "next").GetAccount().GetBalance() != 300 {
-		failure = errors.New("the ledger serves without a confirmed deposit")
+		return errors.New("the ledger serves without a confirmed deposit")
 	}
-	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
+	return nil
 }
 
 // The finder renews its lease, so the shard logs requests while its leader hears the ledger's notices.

@@ -11,4 +11,4 @@ A later `accept-loss` took that group as proof of a finished upgrade, and raised
 
 **Cost.** One more poll of the nodes in `accept-loss`.
 
-**Test.** `TestGroupThatContinuesEmptyTakesTheVersionOfItsCluster`. On real processes, 0.5.0 ran such a cluster again with the fix, and failed to start without it.
+**Tests.** `TestGroupThatContinuesEmptyTakesTheVersionOfItsCluster` and `TestEmptyGroupKeepsThePreviousVersionWhileOtherGroupsRun`. `TestKnownIssueEmptyGroupKeepsThePreviousVersionWithoutOtherGroups` shows what stays open. On real processes, 0.5.0 ran such a cluster again with the fix, and failed to start without it.

@@ -14,11 +14,17 @@ const wrongClockError = 401 * 24 * time.Hour
 // expectTimeError requires that the group's time is within tolerance of the right time.
 func (g *testGroup) expectTimeError(tolerance time.Duration) {
 	g.t.Helper()
+	g.requireNoError(g.checkTimeError(tolerance))
+}
+
+func (g *testGroup) checkTimeError(tolerance time.Duration) error {
+	g.t.Helper()
 	leader, _ := g.getRoles()
 	actual := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - (testEpoch + g.now)
 	if actual.Abs() > tolerance {
-		g.t.Fatalf("the group's time has an error of %s, expected at most %s", actual, tolerance)
+		return fmt.Errorf("the group's time has an error of %s (%s), expected at most %s", actual.Round(time.Second), actual, tolerance)
 	}
+	return nil
 }
 
 func (g *testGroup) restartMembers(ids ...uint64) {
