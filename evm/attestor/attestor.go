@@ -73,9 +73,20 @@ func (a *Attestor) takeStep(ctx context.Context) error {
 		return err
 	}
 	if !backing.IsIncarnationStarted {
-		return errors.Join(err, a.Adapter.StartIncarnation(ctx, backing.IncarnationId))
+		return errors.Join(err, a.startIncarnation(ctx, backing))
 	}
 	return errors.Join(err, a.signPayouts(ctx, backing.IncarnationId))
+}
+
+// startIncarnation casts no vote for a new binding while the vault has an incarnation that the ledger has not applied. That may
+// be another cluster's, which the ledger refuses once it is final.
+func (a *Attestor) startIncarnation(ctx context.Context, backing *pb.Backing) error {
+	if backing.FirstIncarnationId != 0 {
+		if latestID, err := a.Adapter.ReadLatestIncarnation(ctx); err != nil || latestID != 0 {
+			return err
+		}
+	}
+	return a.Adapter.StartIncarnation(ctx, backing.IncarnationId)
 }
 
 // getReportLimit returns the length of the others' shortest report, because two reports must be equal.
@@ -96,12 +107,11 @@ func (a *Attestor) readEvents(ctx context.Context, backing *pb.Backing) ([]*pb.C
 }
 
 func (a *Attestor) reportEvents(ctx context.Context, backing *pb.Backing, events []*pb.ChainEvent) error {
-	if len(events) == 0 {
-		return nil
+	// The ledger returns a deposit for an unknown name only if its report shows that no lost incarnation has paid anything since.
+	if !backing.IsIncarnationStarted && len(events) < a.getReportLimit(backing) {
+		events = events[:swap.CountEventsBeforeLastDeposits(events)]
 	}
-	// The ledger returns a deposit for an unknown name only once it sees that no earlier incarnation had that member.
-	hasOnlyDeposits := !slices.ContainsFunc(events, func(event *pb.ChainEvent) bool { return event.Deposit == 0 })
-	if backing.LastEvent == nil && hasOnlyDeposits && len(events) < a.getReportLimit(backing) {
+	if len(events) == 0 {
 		return nil
 	}
 	digest := pb.ExtendChainDigest(backing.EventsSha256, events)

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // createBackup returns a function that replaces the cluster with one that is restored from the backup.
@@ -113,12 +114,88 @@ func TestRestoredLedgerPaysNothingTwice(t *testing.T) {
 	}
 }
 
-func TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst(t *testing.T) {
-	t.Parallel()
-	first := startFixture(t, apitest.SingleProcessGroups...)
-	second := &fixture{t: t, chain: first.chain, Fixture: apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...)}
+func startClustersOfOneVault(t *testing.T) (first, second *fixture) {
+	first = startFixture(t, apitest.SingleProcessGroups...)
+	second = &fixture{t: t, chain: first.chain, Fixture: apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...)}
 	second.AddMembers(t, "alice")
 	require.NoError(t, second.bindVault(1))
+	return first, second
+}
+
+// runSteps runs one step of each attestor of indexes, and mines no block.
+func (f *fixture) runSteps(indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		require.NoError(f.t, runStep(f.t, f.newAttestor(index)))
+	}
+}
+
+// checkStarted finalizes every block, lets the ledger apply them, and requires that its incarnation is the vault's.
+func (f *fixture) checkStarted() error {
+	f.chain.FinalizeBlocks()
+	f.runSteps(0, 1)
+	return f.checkDrained()
+}
+
+func TestSecondClusterDoesNotFenceAnIncarnationThatIsNotFinal(t *testing.T) {
+	t.Parallel()
+	first, second := startClustersOfOneVault(t)
+	first.runSteps(0, 1)
+	first.chain.MineBlock()
+	second.runSteps(0, 1)
+	require.NoError(t, first.checkStarted())
+	apitest.ExpectError(t, runStep(t, second.newAttestor(0)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "backs another cluster's ledger")
+}
+
+// No attestor sees the other cluster's vote before it is mined, and a deployed vault accepts every second vote.
+func TestKnownIssueVotesOfTwoClustersInOneBlockFenceNeither(t *testing.T) {
+	t.Parallel()
+	first, second := startClustersOfOneVault(t)
+	first.runSteps(0)
+	first.chain.MineBlock()
+	first.runSteps(1)
+	second.runSteps(0, 2)
+	knownissue.ExpectFailure(t, "and nothing unpaid", first.checkStarted())
+}
+
+func TestDepositsOfALostIntervalReachTheirSenders(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, apitest.SingleProcessGroups...)
+	restore := f.createBackup()
+	stopFirst, stopSecond := f.startAttestor(0), f.startAttestor(1)
+	f.chain.SendDeposit("", 7)
+	f.mineUntil(func() error { return errors.Join(f.checkTotals(7, 7), f.checkDrained()) })
+	stopFirst()
+	stopSecond()
+	f.chain.SendDeposit("alcie", 20)
+	f.chain.FinalizeBlocks()
+	restore()
+	f.startAttestor(0)
+	f.startAttestor(1)
+	f.mineUntil(func() error { return f.checkTotals(20, 7) })
+
+	stated, err := f.Operator.GetBacking(t.Context(), &pb.GetBackingRequest{Ledger: 1})
+	require.NoError(t, err)
+	sender := stated.Overpayments[0].Address
+	require.NoError(t, errors.Join(f.checkBalance(sender, 7), f.repeatPaidWithdrawal(sender, "return", sender, 7), f.resumeLedger("last")))
+	f.mineUntil(func() error { return errors.Join(f.checkTotals(27, 27), f.checkDrained()) })
+	if violations := f.listViolations(); len(violations) > 0 {
+		t.Errorf("violations=%q, expected none", violations)
+	}
+	f.RequireAudit(t)
+}
+
+func (f *fixture) checkTotals(orderedTotal, paidTotal int64) error {
+	stated, err := f.Operator.GetBacking(f.t.Context(), &pb.GetBackingRequest{Ledger: 1})
+	if err == nil && (stated.OrderedTotal != orderedTotal || stated.PaidTotal != paidTotal) {
+		err = fmt.Errorf("backing={%v}, expected ordered_total=%d and paid_total=%d", stated, orderedTotal, paidTotal)
+	}
+	return err
+}
+
+func TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst(t *testing.T) {
+	t.Parallel()
+	first, second := startClustersOfOneVault(t)
 	first.chain.SendDeposit("alice", 100)
 	stopFirst, stopSecond := first.startAttestor(0), first.startAttestor(1)
 	first.mineUntil(func() error { return errors.Join(first.checkBalance("alice", 100), first.checkDrained()) })

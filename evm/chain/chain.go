@@ -28,6 +28,8 @@ type Adapter interface {
 	// It returns fewer only if there are no more. Every adapter of the vault returns the same bytes.
 	// After a timeout, the next call continues the work.
 	ReadEvents(ctx context.Context, after *pb.ChainEvent, limit int) ([]*pb.ChainEvent, error)
+	// ReadLatestIncarnation returns the vault's ID at the latest block, which may not be final, or 0 if none has started.
+	ReadLatestIncarnation(ctx context.Context) (uint64, error)
 	// StartIncarnation takes a step towards the attestor's vote for a ledger's ID. The second vote is an event, after which the
 	// vault pays nothing that was signed for another ID. An ID starts only once.
 	StartIncarnation(ctx context.Context, incarnationID uint64) error

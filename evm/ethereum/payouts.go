@@ -57,6 +57,11 @@ type call struct {
 	gasLimit  int
 }
 
+// ReadLatestIncarnation implements chain.Adapter.
+func (v *Vault) ReadLatestIncarnation(ctx context.Context) (uint64, error) {
+	return CallMethod[uint64](v.Contract, &bind.CallOpts{Context: ctx}, "incarnationId")
+}
+
 // StartIncarnation implements chain.Adapter.
 func (v *Vault) StartIncarnation(ctx context.Context, incarnationID uint64) error {
 	next, err := v.Signer.prepareAttempt(ctx, v.node)

@@ -86,4 +86,4 @@ The chain has only an address and its total. The ledger took any withdrawal that
 | Remember what an operator has set off, and refuse the member's next equal request | Another guess: a weekly payment uses up the mark, and the repetition is then paid. |
 | **An operator's `is_already_paid`, under the member's request ID** | Chosen. The flag is no part of the digest, so the member's repetition is a duplicate. The command refuses to invent an ID. |
 
-An overpayment is now its own amount, which only a payment raises and only that flag lowers. One guess remains: a deposit with an invalid name is returned as soon as it is read, and a later payment to its sender counts as that return.
+An overpayment is now its own amount, which only a payment raises and only that flag lowers. The last guess, that a payment had returned an invalid deposit, is [gone too](../bugs/vault/deposits-of-a-lost-interval.md).

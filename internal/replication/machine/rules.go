@@ -360,6 +360,8 @@ const (
 	VersionVaultFences = 8
 	// VersionVaultTakeovers: a new binding applies no events of a vault that has served another cluster, unless it is a takeover.
 	VersionVaultTakeovers = 8
+	// VersionLostIntervalReturns: a ledger that reads a lost interval returns a deposit only if no payout can have followed it.
+	VersionLostIntervalReturns = 8
 )
 
 // Outcomes and events.

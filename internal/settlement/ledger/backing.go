@@ -168,14 +168,32 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 	// The vault already has each deposit, so the refusal of a new account would return a member's.
 	defer func(hasShortage bool) { l.hasShortage = hasShortage }(l.hasShortage)
 	l.hasShortage = false
-	isFirstIncarnation := l.startsFirstIncarnation(command.Events)
-	for _, event := range command.Events {
-		// A lost incarnation may have had that member, and paid its deposit out.
-		l.applyChainEvent(event, (isFirstIncarnation || l.backing.IsIncarnationStarted) && slices.Contains(command.UnknownNames, event.Participant))
-	}
+	l.applyChainEvents(command)
 	l.confirmPaidWithdrawals()
 	l.updateVaultSuspension()
 	return accepted
+}
+
+// applyChainEvents decides which deposits go back. In a lost interval, the chain does not show whether a later payout has
+// returned a deposit, or was a withdrawal that it funded. Such a deposit is credited, so that an operator decides.
+func (l *Ledger) applyChainEvents(command *pb.AttestCommand) {
+	isFirstIncarnation := l.startsFirstIncarnation(command.Events)
+	hasNewRule := l.version >= machine.VersionLostIntervalReturns
+	// The events from firstUnpaidIndex to startIndex are the deposits that directly precede the ledger's incarnation.
+	startIndex := slices.IndexFunc(command.Events, func(event *pb.ChainEvent) bool { return event.IncarnationId == l.backing.IncarnationId })
+	firstUnpaidIndex := swap.CountEventsBeforeLastDeposits(command.Events[:max(startIndex, 0)])
+	for index, event := range command.Events {
+		isCurrent, isUnpaid := isFirstIncarnation || l.backing.IsIncarnationStarted, firstUnpaidIndex <= index && index < startIndex
+		isNewBinding := l.backing.FirstIncarnationId == l.backing.IncarnationId
+		if hasNewRule && !isCurrent && !isUnpaid && !isNewBinding && !l.isRetired() && event.Deposit != 0 &&
+			swap.ValidateParticipant("participant", event.Participant) != nil {
+			event = proto.CloneOf(event)
+			event.Participant = event.Address
+		}
+		// After an accepted loss, the deposit may also have funded a lost leg.
+		returnsUnknownName := isCurrent || hasNewRule && isUnpaid && !l.awaitsCompletion
+		l.applyChainEvent(event, returnsUnknownName && slices.Contains(command.UnknownNames, event.Participant))
+	}
 }
 
 // startsFirstIncarnation reports whether events show that the vault has had only deposits before the ledger's incarnation.

@@ -33,8 +33,15 @@ func (s writeSender) bindVault(id string, expected pb.ErrorCode) {
 
 func (s writeSender) attestEvent(event *pb.ChainEvent, expected pb.ErrorCode) {
 	s.t.Helper()
-	event.BlockHash, event.Address = "hash", "0xab"
-	command := &pb.AttestCommand{Events: []*pb.ChainEvent{event}, UnknownNames: []string{unknownName}}
+	s.attestEvents([]*pb.ChainEvent{event}, expected)
+}
+
+func (s writeSender) attestEvents(events []*pb.ChainEvent, expected pb.ErrorCode) {
+	s.t.Helper()
+	for _, event := range events {
+		event.BlockHash, event.Address = "hash", "0xab"
+	}
+	command := &pb.AttestCommand{Events: events, UnknownNames: []string{unknownName}}
 	s.expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: command}}, expected)
 }
 
@@ -42,12 +49,19 @@ func (f *fixture) readBacking(limit uint32) *pb.LedgerQueryResult {
 	return f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Backing{Backing: &pb.PendingQuery{Limit: limit}}})
 }
 
-// applyChainEvent lets two attestors report event as the vault's next one, and restarts the ledger.
 func (f *fixture) applyChainEvent(event *pb.ChainEvent) {
 	f.t.Helper()
-	event.Sequence = f.readBacking(0).Backing.LastEvent.GetSequence() + 1
-	f.asMember("a").attestEvent(event, codeSuccess)
-	f.asMember("b").attestEvent(event, codeSuccess)
+	f.applyChainEvents(event)
+}
+
+// applyChainEvents lets two attestors report events as the vault's next ones, and restarts the ledger.
+func (f *fixture) applyChainEvents(events ...*pb.ChainEvent) {
+	f.t.Helper()
+	for index, event := range events {
+		event.Sequence = f.readBacking(0).Backing.LastEvent.GetSequence() + 1 + uint64(index)
+	}
+	f.asMember("a").attestEvents(events, codeSuccess)
+	f.asMember("b").attestEvents(events, codeSuccess)
 	f.restartLedger()
 }
 
@@ -398,13 +412,7 @@ func TestUnknownNamesDepositBeforeTheFirstIncarnationIsReturned(t *testing.T) {
 		if testCase.hasLostIncarnation {
 			events = slices.Insert(events, 1, &pb.ChainEvent{IncarnationId: 2})
 		}
-		for index, event := range events {
-			event.Sequence, event.BlockHash, event.Address = uint64(index+1), "hash", "0xab"
-		}
-		command := &pb.AttestCommand{Events: events, UnknownNames: []string{unknownName}}
-		for _, attestor := range []string{"a", "b"} {
-			f.asMember(attestor).expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: command}}, codeSuccess)
-		}
+		f.applyChainEvents(events...)
 		if backing := f.readBacking(0).Backing; backing.OrderedTotal != testCase.expectedReturn || backing.DepositedTotal != 7 {
 			t.Errorf("%+v: backing={%v}", testCase, backing)
 		}
@@ -434,24 +442,23 @@ func TestRestoreLetsANewBindingAcceptOnlyItsOwnEarlierIncarnation(t *testing.T) 
 	f.startIncarnation()
 }
 
-// The incarnation of an earlier restore from the same copy looks like that of another cluster.
-func TestKnownIssueSecondRestoreOfANewBindingAcceptsItsOwnVault(t *testing.T) {
+func TestSecondRestoreOfANewBindingAcceptsItsOwnVault(t *testing.T) {
 	t.Parallel()
-	startRestoredLedger := func(restoredAtMS int64) *fixture {
+	startRestoredLedger := func(boundAtMS, restoredAtMS int64) *fixture {
 		f := newFixture(t)
+		f.timeMS = boundAtMS
 		f.asOperator("olga").bindVault("vault", codeSuccess)
 		f.timeMS = restoredAtMS
 		f.applyLossEntry(lossEntries["restore"])
 		return f
 	}
-	firstID, second := startRestoredLedger(startMS+1).readBacking(0).Backing.IncarnationId, startRestoredLedger(startMS+2)
-	event := &pb.ChainEvent{Sequence: 1, BlockHash: "hash", Address: "0xab", IncarnationId: firstID}
-	var err error
-	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Attest{Attest: &pb.AttestCommand{Events: []*pb.ChainEvent{event}}}}
-	if result := second.asMember("a").sendWrite(command); result.Error != nil {
-		err = result.Error
-	}
-	knownissue.ExpectFailure(t, "backs another cluster's ledger", err)
+	firstID, second := startRestoredLedger(startMS, startMS+2).readBacking(0).Backing.IncarnationId, startRestoredLedger(startMS, startMS+3)
+	otherID := startRestoredLedger(startMS+1, startMS+2).readBacking(0).Backing.IncarnationId
+	second.asMember("a").attestEvent(&pb.ChainEvent{Sequence: 1, IncarnationId: otherID}, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	second.applyChainEvent(&pb.ChainEvent{IncarnationId: firstID})
+	second.requestResumption(codeInvalid)
+	second.startIncarnation()
+	second.requestResumption(codeSuccess)
 }
 
 func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
@@ -470,37 +477,72 @@ func TestAddressOfAReturnedDepositIsNotCountedAsAWithdrawals(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
-	t.Parallel()
+// replayLostInterval returns a ledger with a deposit of alice's, which after lossEntry has applied one report of events and
+// its new incarnation's start.
+func replayLostInterval(t *testing.T, version uint8, lossEntry machine.Entry, events ...*pb.ChainEvent) *fixture {
 	f := newFixture(t)
-	f.asOperator("olga").bindVault("vault", codeSuccess)
-	f.startIncarnation()
-	f.applyLossEntry(lossEntries["restore"])
-	f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 7})
-	f.startIncarnation()
-	var err error
-	if total := f.readBacking(0).Backing.OrderedTotal; total != 7 {
-		err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
-	}
-	knownissue.ExpectFailure(t, "expected the return", err)
-}
-
-// The chain has only an address's total, so it does not show whether a payment was a return or a withdrawal.
-func TestKnownIssueLostPayoutIsNoReturnOfAnInvalidDeposit(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
+	f.version = version
 	f.asOperator("olga").bindVault("vault", codeSuccess)
 	f.startIncarnation()
 	f.applyChainEvent(&pb.ChainEvent{Participant: "alice", Deposit: 100})
-	f.applyLossEntry(lossEntries["restore"])
-	f.applyChainEvent(&pb.ChainEvent{Deposit: 7})
-	f.applyChainEvent(&pb.ChainEvent{PaidTotal: 5})
-	f.startIncarnation()
-	var err error
-	if backing := f.readBacking(0).Backing; len(backing.Overpayments) == 0 {
-		err = fmt.Errorf("backing={%v}, expected the overpayment of a lost withdrawal of 5", backing)
+	f.applyLossEntry(lossEntry)
+	f.applyChainEvents(append(events, &pb.ChainEvent{IncarnationId: f.readBacking(0).Backing.IncarnationId})...)
+	return f
+}
+
+func TestUnknownNamesDepositThatNoPayoutFollowsIsReturnedAfterARestore(t *testing.T) {
+	t.Parallel()
+	const version = machine.VersionLostIntervalReturns
+	for _, testCase := range []struct {
+		version        uint8
+		loss, name     string
+		expectedReturn int64
+	}{
+		{version, "restore", unknownName, 7}, {version - 1, "restore", unknownName, 0}, {version, "accepted loss", unknownName, 0},
+		{version, "restore", "", 7}, {version - 1, "restore", "", 7}, {version, "accepted loss", "", 7},
+	} {
+		f := replayLostInterval(t, testCase.version, lossEntries[testCase.loss], &pb.ChainEvent{PaidTotal: 5},
+			&pb.ChainEvent{Participant: testCase.name, Deposit: 7}, &pb.ChainEvent{Participant: "alice", Deposit: 1})
+		if backing := f.readBacking(0).Backing; backing.OrderedTotal != testCase.expectedReturn {
+			t.Errorf("%+v: backing={%v}", testCase, backing)
+		}
 	}
-	knownissue.ExpectFailure(t, "expected the overpayment", err)
+}
+
+// The deposit may be a lost member's, and have funded the payout or a lost leg.
+func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
+	t.Parallel()
+	for loss, laterEvents := range map[string][]*pb.ChainEvent{"restore": {{PaidTotal: 5}}, "accepted loss": nil} {
+		t.Run(loss, func(t *testing.T) {
+			events := append([]*pb.ChainEvent{{Participant: unknownName, Deposit: 7}}, laterEvents...)
+			var err error
+			if total := replayLostInterval(t, machine.VersionLostIntervalReturns, lossEntries[loss], events...).readBacking(0).Backing.OrderedTotal; total != 7 {
+				err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
+			}
+			knownissue.ExpectFailure(t, "expected the return", err)
+		})
+	}
+}
+
+// The chain has only an address's total, so it does not show whether a payment was a return or a withdrawal.
+func TestLostPayoutIsNoReturnOfAnInvalidDeposit(t *testing.T) {
+	t.Parallel()
+	replayInVersion := func(version uint8) *fixture {
+		return replayLostInterval(t, version, lossEntries["restore"], &pb.ChainEvent{Deposit: 7}, &pb.ChainEvent{PaidTotal: 5})
+	}
+	if backing := replayInVersion(machine.VersionLostIntervalReturns - 1).readBacking(0).Backing; len(backing.Overpayments) != 0 {
+		t.Errorf("backing={%v}, expected no overpayment in the earlier version", backing)
+	}
+	f := replayInVersion(machine.VersionLostIntervalReturns)
+	if backing := f.readBacking(0).Backing; len(backing.Overpayments) == 0 {
+		t.Fatalf("backing={%v}, expected the overpayment of a lost withdrawal of 5", backing)
+	}
+	f.repeatPayout("alice", "0xab", 5, codeSuccess)
+	f.requestResumption(codeSuccess)
+	f.requestPayout("0xab", "0xab", 7, codeSuccess)
+	if backing := f.readBacking(0).Backing; backing.OrderedTotal != 12 || backing.OutstandingTotal != 95 {
+		t.Errorf("backing={%v}, expected ordered_total=12 and outstanding_total=95", backing)
+	}
 }
 
 func TestPaidWithdrawalPassesASuspensionOnlyDuringARecovery(t *testing.T) {

@@ -18,12 +18,19 @@ import (
 // So at both it takes a new incarnation ID, and moves no money until its vault has fenced the earlier ones, and their payouts
 // are repeated. See journal/decisions/vault.md.
 
+// bindingBits are equal in the IDs that a new binding takes before any has started. They tell the incarnation of another restore
+// of the same copy from that of another cluster.
+const bindingBits uint64 = 1<<64 - 1<<32
+
 // replaceIncarnation derives the ID from the current entry, which no lost history has had. A counter would be lost with the data.
 func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
 	digest := sha256.Sum256(fmt.Append(nil, l.config.ID, l.cursor, entryTimeMS))
 	l.backing = proto.CloneOf(l.backing)
 	l.backing.IncarnationId, l.backing.IsIncarnationStarted = binary.BigEndian.Uint64(digest[:])|1, false
 	l.backing.ResumesAtStart = false
+	if firstID := l.backing.FirstIncarnationId; firstID != 0 {
+		l.backing.IncarnationId = firstID&bindingBits | l.backing.IncarnationId&^bindingBits
+	}
 }
 
 // checkVaultUnused refuses events which show that another cluster has started its incarnation first. Two clusters share
@@ -31,7 +38,7 @@ func (l *Ledger) replaceIncarnation(entryTimeMS int64) {
 func (l *Ledger) checkVaultUnused(events []*pb.ChainEvent) *pb.LedgerResult {
 	index := slices.IndexFunc(events, func(event *pb.ChainEvent) bool { return event.IncarnationId != 0 })
 	firstID := l.backing.FirstIncarnationId
-	if firstID == 0 || index < 0 || events[index].IncarnationId == firstID || events[index].IncarnationId == l.backing.IncarnationId {
+	if firstID == 0 || index < 0 || events[index].IncarnationId&bindingBits == firstID&bindingBits {
 		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,

@@ -30,3 +30,12 @@ func ValidateChainEvents(events []*pb.ChainEvent) *pb.Error {
 	}
 	return nil
 }
+
+// CountEventsBeforeLastDeposits returns the length of events without their trailing deposits.
+func CountEventsBeforeLastDeposits(events []*pb.ChainEvent) int {
+	eventCount := len(events)
+	for eventCount > 0 && events[eventCount-1].Deposit != 0 {
+		eventCount--
+	}
+	return eventCount
+}

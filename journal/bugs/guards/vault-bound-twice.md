@@ -26,11 +26,31 @@ before its own. The attestors exit on that error, and vote for such a ledger onl
 An independent test showed that a restore lifted it too, so the ledger now keeps the binding's own ID across a loss (`TestRestoreLetsANewBindingAcceptOnlyItsOwnEarlierIncarnation`).
 A compare-and-swap in the contract was rejected: it would not cover deployed vaults.
 
-**Cost.** If both start within the chain's finality delay, the second fences the first once, and the first needs `ledger resume`. A direct call of `BindVault` for a used vault needs `is_takeover`.
+**Cost.** A direct call of `BindVault` for a used vault needs `is_takeover`.
 
 **Tests.** `TestVaultThatTwoClustersHaveBoundBacksOnlyTheFirst`, `TestNewBindingRefusesTheEventsOfAnotherClustersVault`. They replace an expected failure that asked the second `BindVault` itself to fail.
 
+## A second restore
+
+**Found by** reading the fix above. A second restore of a copy from between the binding and the attestors' start took the first restore's incarnation for another cluster's, and needed `bind --take-over`.
+
+**Fix.** Until an incarnation has started, each new ID keeps the upper 32 bits of the binding's, and the ledger accepts every ID that has them.
+
+**Cost.** Two restores of such a copy take the same ID with a chance of 2^-31, and another cluster's is accepted with one of 2^-32.
+
+**Test.** `TestSecondRestoreOfANewBindingAcceptsItsOwnVault`.
+
+## Within the finality delay
+
+**Found by** reading the same fix. Attestors read only final events, so for 13 minutes on Ethereum the second cluster's voted too. That fenced the first, which then needed `ledger resume`.
+
+**Fix.** The attestor of a new binding casts no vote while the latest block has any incarnation. Once that is final, the ledger refuses or applies it.
+
+**Cost.** One `eth_call` in each step before the first incarnation. A restore of such a copy waits until the earlier incarnation is final.
+
+**Test.** `TestSecondClusterDoesNotFenceAnIncarnationThatIsNotFinal`.
+
 ## Still open
 
-A second restore of a copy from between the binding and the attestors' start cannot tell the first restore's incarnation from another cluster's, and needs `bind --take-over`.
-That is the price of keeping the refusal across a restore. Accepting it would credit deposits twice.
+If the second cluster's votes are sent before the first one's deciding vote is mined, both start, and the first needs `ledger resume`. Only the contract could order them, and a deployed one cannot change.
+Letting the fenced ledger resume by itself was rejected: it cannot tell the refused cluster from a restored one that is about to pay.
