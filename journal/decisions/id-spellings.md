@@ -11,7 +11,7 @@ A spreadsheet changes IDs, and a repeated import then posts or deposits them aga
 | Send every padding of every row as a check | 40 items of the member's quota for each row. |
 | Store numbers without their zeros | It changes the IDs that members' systems look up, and misses those already stored. |
 | A flag on each post, as deposits have | It is atomic, but puts up to 80 look-ups into the replicated path of posts, with a new wire format. |
-| **A query returns the spelling in use, and the import posts under it** | Chosen for debts. It costs one item for each row, and needs no replicated rule. |
+| **A query returns the spelling in use, and the import posts under it** | Chosen for debts. It costs one item for each row. |
 
 `lookalike.FindSpelling` lists the spellings for both, and `GetShortestSpelling` applies the same rule within a file. A row under a known spelling is an ordinary repetition, so the ledger compares its fields, and an extended file loads instead of being refused.
 
@@ -37,7 +37,27 @@ The look-ups now run beside the posts, which mostly wait for commits, but three 
 
 Only knowing which paddings a ledger has ever stored would remove them. That needs state that each post updates, and an upgraded ledger cannot derive it from its hashed IDs, so it was not built.
 
+## Simultaneous imports
+
+The query precedes the post, so three simultaneous imports of 20,000 rows in three paddings posted 45,604 debts. A lock between imports would need a lease and a fence on every post.
+
+The query covers every earlier spelling, so the post need only see those since. A post with `is_id_resolved` and leading zeros stores their count under its number, and each such post reads that one record.
+A number without zeros stores nothing. The same imports now post 20,000 debts.
+
+## IDs that have lost digits
+
+`2027.1` and `2027.10` can be two invoices, so they cannot be one ID, and no reader can tell a shortened one from a genuine one. But a spreadsheet only drops digits, so the possible originals of an ID can be listed.
+The query looks them up after the spellings. If the row's ID is new, and an original has a debt with equal fields, the import refuses the row, unless the file has that original too.
+An original is never smaller than its ID, so ascending invoice numbers are not refused. Rounding up was left out for that reason: it would refuse `...680` after an equal `...679`.
+
+| Import of 200,000 rows on three cores, three runs alternated | Before, in seconds | With both changes |
+|---|---|---|
+| `1000000` | 2.9-3.1 | 3.0-3.4 |
+| `0001000000` | 2.7-3.0 | 2.9-3.3 |
+| `2027.10000001`, which has 90 originals | 1.6-1.8 | 4.2-4.7 |
+
 ## Still open
 
-- No spelling can be derived for an ID that has lost digits. The reader refuses a formatted number, and long numbers that may all be rounded. It misses rounded ones beside an intact one, `2027.10` saved as `2027.1`, and an ID that became a date.
-- Two imports of debts that run at the same time, with different spellings, can both post.
+- A date has too many originals to list, in formats that depend on the locale. So have a rounded number of 18 or more digits (999 and more), and one that has also lost leading zeros.
+  The reader refuses rounded numbers only if the file has no intact one.
+- A deposit has no query, and its ledger does not see the file. The same rule there would refuse an ordinary statement that lists equal deposits in descending order, so deposits' originals are not looked up.

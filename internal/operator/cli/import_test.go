@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
@@ -99,6 +101,27 @@ func requireAnswerAndNewRound(t *testing.T, rejection *pb.Error) {
 	if err != nil || len(unanswered) != 1 || answerCount != 1 {
 		t.Errorf("error=%v, unanswered_count=%d and answer_count=%d, expected one answer and one new attempt",
 			err, len(unanswered), answerCount)
+	}
+}
+
+func TestImportsThatHaveResolvedAtTheSameTimePostOneSpelling(t *testing.T) {
+	t.Parallel()
+	api := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0").NewOperatorClient()
+	_, err := (&memberImportJob{session: &session{ctx: t.Context(), api: api}}).addMembers([]dayfile.Member{{Participant: "alice"}, {Participant: "bob"}})
+	require.NoError(t, err)
+	var jobs []*importJob
+	var files [][]dayfile.Obligation
+	for _, id := range []string{"007", "7", `="07"`} {
+		job := &importJob{buildWrite: buildPostWrite, checksIDFormat: true, session: &session{ctx: t.Context(), api: api, command: newRootCommand(Extension{})}}
+		rows := []dayfile.Obligation{{Ledger: 1, Debtor: "alice", Creditor: "bob", ID: id, Amount: 5}}
+		require.NoError(t, errors.Join(job.resolveIDs(rows), job.finishResolution(rows)))
+		jobs, files = append(jobs, job), append(files, rows)
+	}
+	for index, job := range jobs {
+		require.NoError(t, job.postAll(files[index]))
+		if expected := min(index, 1); job.summary.AlreadyPostedCount != expected {
+			t.Errorf("id=%q: summary=%+v, expected already_posted_count=%d", files[index][0].ID, job.summary, expected)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cervane/cervane/client"
@@ -46,6 +47,8 @@ func checkInBatches[Row any](ctx context.Context, rows []Row, check func(batch [
 type idResolution struct {
 	// resolved receives the batches of each ledger in their order, so that an outage delays only that ledger's rows.
 	resolved chan []*dayfile.Obligation
+	// isOriginal reports whether row has lost digits of id, which is no spelling of its ID.
+	isOriginal func(row *dayfile.Obligation, id string) bool
 	// fail ends ctx with the first error as its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -60,10 +63,35 @@ func (j *importJob) startResolution(obligations []dayfile.Obligation) *idResolut
 	}
 	resolution := &idResolution{resolved: make(chan []*dayfile.Obligation, len(obligations)/resolveBatchSize+len(rowsByLedger))}
 	resolution.ctx, resolution.fail = j.startStallTimeout()
+	resolution.isOriginal = j.newOriginalFilter(obligations)
 	for _, rows := range rowsByLedger {
 		go j.resolveLedgerRows(resolution, rows, max(1, maxResolveCalls/len(rowsByLedger)))
 	}
 	return resolution
+}
+
+type debtKey struct {
+	ledger     uint32
+	debtor, id string
+}
+
+// newOriginalFilter returns idResolution.isOriginal. A file that has the longer ID too shows that both are genuine.
+func (j *importJob) newOriginalFilter(obligations []dayfile.Obligation) func(*dayfile.Obligation, string) bool {
+	// The resolution replaces the rows' IDs.
+	writtenIDs := make([]string, len(obligations))
+	for index := range obligations {
+		writtenIDs[index] = obligations[index].ID
+	}
+	getWrittenKeys := sync.OnceValue(func() map[debtKey]bool {
+		keys := map[debtKey]bool{}
+		for index, id := range writtenIDs {
+			keys[debtKey{obligations[index].Ledger, obligations[index].Debtor, lookalike.UnwrapFormula(id)}] = true
+		}
+		return keys
+	})
+	return func(row *dayfile.Obligation, id string) bool {
+		return j.checksIDFormat && !getWrittenKeys()[debtKey{row.Ledger, row.Debtor, id}]
+	}
 }
 
 // resolveLedgerRows keeps up to callCount look-ups in flight.
@@ -71,7 +99,11 @@ func (j *importJob) resolveLedgerRows(resolution *idResolution, rows []*dayfile.
 	resolveBatch := func(batch []*dayfile.Obligation) error {
 		ids, err := j.lookUpSpellings(resolution.ctx, batch)
 		for index, id := range ids {
-			if row := batch[index]; id != row.ID {
+			row := batch[index]
+			if !lookalike.IsSameID(id, row.ID) && !resolution.isOriginal(row, id) {
+				id = lookalike.UnwrapFormula(row.ID)
+			}
+			if id != row.ID {
 				j.writtenIDs.Store(row.Row, row.ID)
 				row.ID = id
 			}
@@ -177,13 +209,15 @@ func (j *importJob) hasOtherPadding(row *dayfile.Obligation) bool {
 	return lookalike.UnwrapFormula(j.getWrittenID(row)) != lookalike.UnwrapFormula(row.ID)
 }
 
+// hasLostDigits reports whether the resolution has given row the ID of an equal debt that is no spelling of its own.
+// Its post is then a duplicate, which the import lists as an error.
+func (j *importJob) hasLostDigits(row *dayfile.Obligation) bool {
+	return !lookalike.IsSameID(j.getWrittenID(row), row.ID)
+}
+
 // separatePaddedIDs follows finishResolution if dayfile.CheckIDFormat is disabled. It restores the leading zeros of the rows that
 // this check refuses: those that differ from the debt with their resolved ID, or share that ID with another row.
 func (j *importJob) separatePaddedIDs(obligations []dayfile.Obligation) error {
-	type debtKey struct {
-		ledger     uint32
-		debtor, id string
-	}
 	var rows []*dayfile.Obligation
 	isAssigned := map[debtKey]bool{}
 	for index := range obligations {
@@ -249,6 +283,8 @@ func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 	defer bar.Close()
 	err := j.checkPosts(listRowPointers(obligations), func(row *dayfile.Obligation, result *pb.WriteResult) {
 		switch {
+		case j.hasLostDigits(row):
+			j.addLostDigits(row)
 		case result.Error == nil && result.Duplicate:
 			j.summary.AlreadyPostedCount++
 		case result.Error == nil:

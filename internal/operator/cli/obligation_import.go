@@ -21,6 +21,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -122,6 +123,8 @@ type importJob struct {
 	buildWrite func(*dayfile.Obligation) *pb.Write
 	// resubmitsRejected gives a new attempt also to a row that a second operator has rejected.
 	resubmitsRejected bool
+	// checksIDFormat is true if the rows are debts, and dayfile.CheckIDFormat is enabled.
+	checksIDFormat bool
 	// writtenIDs holds, by row number, the file's spelling of each ID that the resolution has replaced.
 	writtenIDs sync.Map
 	// resolution is nil once every row is resolved. Posts mostly wait for commits, so the first round runs beside it.
@@ -184,7 +187,8 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	book, err := reader.LoadObligations(j.path)
 	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
 	if err == nil && j.summary.ErrorCount == 0 {
-		err = j.resolveIDs(book.Obligations, options.IsEnabled(dayfile.CheckIDFormat))
+		j.checksIDFormat = options.IsEnabled(dayfile.CheckIDFormat)
+		err = j.resolveIDs(book.Obligations)
 	}
 	if err != nil {
 		return nil, err
@@ -192,9 +196,9 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	return j.summarizeBook(book), nil
 }
 
-// resolveIDs returns before the rows are resolved if mergesSpellings, because no row then depends on another.
-func (j *importJob) resolveIDs(obligations []dayfile.Obligation, mergesSpellings bool) error {
-	if j.resolution = j.startResolution(obligations); mergesSpellings {
+// resolveIDs returns before the rows are resolved if j.checksIDFormat, because no row then depends on another.
+func (j *importJob) resolveIDs(obligations []dayfile.Obligation) error {
+	if j.resolution = j.startResolution(obligations); j.checksIDFormat {
 		return nil
 	}
 	if err := j.finishResolution(obligations); err != nil {
@@ -281,6 +285,9 @@ func (j *importJob) postRound(
 			write.Kind = &pb.Write_Post{Post: attempt}
 		}
 		post := write.GetPost()
+		if post != nil && j.checksIDFormat && lookalike.HasOtherSpellings(post.Id) {
+			post.IsIdResolved = true
+		}
 		return writer.Send(ctx, write, func(result *pb.WriteResult) {
 			switch next := j.buildNextAttempt(post, result.Error); {
 			case next != nil:
@@ -298,6 +305,8 @@ func (j *importJob) postRound(
 				if result.Error.Code != pb.ErrorCode_ERROR_CODE_RATE_LIMITED {
 					return
 				}
+			case j.hasLostDigits(row):
+				j.addLostDigits(row)
 			case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:
 				j.summary.PendingApprovalCount++
 			case !client.IsVerdict(result.Error):
@@ -378,6 +387,11 @@ func (j *importJob) addRejection(row *dayfile.Obligation, rejection *pb.Error) {
 		cause = dayfile.CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q, as a spreadsheet leaves it: %w", row.ID, rejection))
 	}
 	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: writtenID, Cause: cause})
+}
+
+func (j *importJob) addLostDigits(row *dayfile.Obligation) {
+	cause := fmt.Errorf("is what a spreadsheet leaves of id=%q, whose debt has the same fields; export the column as text", row.ID)
+	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: j.getWrittenID(row), Cause: dayfile.CheckIDFormat.Wrap(cause)})
 }
 
 // newProgressBar returns a bar that draws only on a terminal.

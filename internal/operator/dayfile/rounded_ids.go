@@ -3,10 +3,9 @@ package dayfile
 import (
 	"errors"
 	"strings"
-)
 
-// spreadsheetDigits is how many significant digits of a number a spreadsheet keeps.
-const spreadsheetDigits = 15
+	"github.com/cervane/cervane/internal/settlement/lookalike"
+)
 
 var errRoundedIDs = errors.New("has only zeros after its 15th digit, as has every long numeric ID of the file, " +
 	"so a spreadsheet may have rounded them; export the column as text")
@@ -17,10 +16,10 @@ func (r *Reader) checkRoundedIDs(path string, obligations []Obligation) error {
 	var first *Obligation
 	for index := range obligations {
 		id := obligations[index].ID
-		if len(id) <= spreadsheetDigits || strings.Trim(id, "0123456789") != "" {
+		if len(id) <= lookalike.SpreadsheetDigits || strings.Trim(id, "0123456789") != "" {
 			continue
 		}
-		if id[0] == '0' || strings.Trim(id[spreadsheetDigits:], "0") != "" {
+		if id[0] == '0' || strings.Trim(id[lookalike.SpreadsheetDigits:], "0") != "" {
 			return nil
 		}
 		if first == nil {

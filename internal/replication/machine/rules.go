@@ -362,6 +362,8 @@ const (
 	VersionVaultTakeovers = 8
 	// VersionLostIntervalReturns: a ledger that reads a lost interval returns a deposit only if no payout can have followed it.
 	VersionLostIntervalReturns = 8
+	// VersionResolvedPosts: a ledger applies pb.PostCommand.is_id_resolved.
+	VersionResolvedPosts = 8
 )
 
 // Outcomes and events.

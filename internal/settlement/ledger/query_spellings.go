@@ -20,11 +20,19 @@ type usedSpelling struct {
 }
 
 // addSpelling keeps the post's own spelling, or else the first final one, or else the first of all. isEqual compares the
-// debt of id with post.
+// debt of id with post. One of lookalike.ListOriginals counts only if it is equal.
 func (u *usedSpelling) addSpelling(post *wire.Post, id string, isEqual bool) {
+	if !isEqual && !lookalike.IsSameID(id, post.ID) {
+		return
+	}
 	if isFinal := isEqual || id == post.ID; id == post.ID || !u.isFinal && (isFinal || u.id == "") {
 		*u = usedSpelling{strings.Clone(id), isFinal}
 	}
+}
+
+// listRelatedIDs returns the spellings of id, and then its originals.
+func listRelatedIDs(lister *lookalike.SpellingLister, id string) []string {
+	return append(lister.ListSpellings(id), lookalike.ListOriginals(id)...)
 }
 
 func computePostDigest(post *wire.Post) uint64 {
@@ -72,7 +80,7 @@ func (l *Ledger) findOpenSpellings(posts []wire.Post) []usedSpelling {
 	for index := range posts {
 		post, best := &posts[index], &spellings[index]
 		debtor := l.accounts.FindNumber(post.Debtor)
-		ids := lister.ListSpellings(post.ID)
+		ids := listRelatedIDs(&lister, post.ID)
 		for id, open := range lookup.FindObligations(l.getDebts(debtor), debtor, ids) {
 			best.addSpelling(post, id, l.repeatOpenPost(post, open).Duplicate)
 		}
@@ -102,7 +110,7 @@ func (r *spellingResolver) resolveSpelling(history machine.HistoryReader, post *
 	if open.id == post.ID {
 		return open.id, nil
 	}
-	spellings := r.lister.ListSpellings(post.ID)
+	spellings := listRelatedIDs(&r.lister, post.ID)
 	var best usedSpelling
 	var rejectedID string
 	// Most repetitions have the post's own spelling, which therefore precedes the hashing of the others.
@@ -129,7 +137,7 @@ func (r *spellingResolver) resolveSpelling(history machine.HistoryReader, post *
 			case !isUsed:
 			case getClosedState(record) != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
 				best.addSpelling(post, id, record.Digest == computePostDigest(post))
-			case rejectedID == "":
+			case rejectedID == "" && lookalike.IsSameID(id, post.ID):
 				rejectedID = strings.Clone(id)
 			}
 			if best.isFinal {

@@ -28,6 +28,9 @@ const (
 	// idRestoreHold, debtor, ID: the digest of Reapplication.awaited_request_id while the debtor's hold is for that
 	// write, and otherwise 0.
 	idRestoreHold = 'h'
+	// idPadding, debtor, a number without leading zeros: its detail is the count of those zeros in the number's latest
+	// padded post with is_id_resolved.
+	idPadding = '0'
 )
 
 // A verdict is the pb.ErrorCode of the first result, or one of these for a closed obligation.
@@ -343,6 +346,39 @@ func (l *Ledger) adoptPendingID(command *pb.TransferCommand) {
 	if id, isFound := lookalike.FindSpelling(command.RequestId, isPending); isFound {
 		command.RequestId = id
 	}
+}
+
+// adoptConcurrentID gives a post with IsIdResolved the spelling under which another such post has created a debt or an
+// approval since its query. The query has covered every earlier spelling, so one record replaces their look-ups here.
+func (l *Ledger) adoptConcurrentID(post *pb.PostCommand) {
+	if !post.IsIdResolved || l.version < machine.VersionResolvedPosts {
+		return
+	}
+	post.IsIdResolved = false
+	number := lookalike.GetShortestSpelling(post.Id)
+	if !strings.HasSuffix(post.Id, number) {
+		// Only a stored debt has a text formula as its resolved ID.
+		return
+	}
+	key := machine.NewIDKey(idPadding, post.Debtor, number)
+	record, isPadded := l.history.GetID(key)
+	if !isPadded && post.Id == number || l.hasDebtOrApproval(post.Debtor, post.Id) {
+		return
+	}
+	for _, id := range [...]string{strings.Repeat("0", int(record.Detail)) + number, number} {
+		if l.hasDebtOrApproval(post.Debtor, id) {
+			post.Id = id
+			return
+		}
+	}
+	if post.Id != number && post.Rejection == nil {
+		l.history.PutID(key, machine.IDRecord{Detail: uint32(len(post.Id) - len(number))})
+	}
+}
+
+func (l *Ledger) hasDebtOrApproval(debtor, id string) bool {
+	_, state := l.findObligation(debtor, id)
+	return state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED || l.isPostAwaitingApproval(&wire.Post{Debtor: debtor, ID: id})
 }
 
 func (l *Ledger) isUsedID(key machine.IDKey) bool {

@@ -105,6 +105,7 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 	}
 	if post := command.GetPost(); post != nil {
 		post.Rejection = cmp.Or(quotaError, post.Rejection)
+		l.adoptConcurrentID(post)
 	}
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
 	if isByOperator && (l.approvalThreshold != 0 || l.version >= machine.VersionGuardTable && command.Reapplication == nil) {

@@ -36,6 +36,11 @@ func GetShortestSpelling(id string) string {
 	return id
 }
 
+// IsSameID reports whether first and second are spellings of one ID.
+func IsSameID(first, second string) bool {
+	return GetShortestSpelling(first) == GetShortestSpelling(second)
+}
+
 // FindPadding returns the first spelling of a number, itself and then by length, for which isUsed is true.
 // A ledger's rules depend on that order.
 func FindPadding(id string, isUsed func(spelling string) bool) (_ string, isFound bool) {

@@ -31,5 +31,6 @@
 - [A debit with a longer label was deposited](longer-debit-label.md)
 - [Imports that could not finish](needless-refusals.md)
 - [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)
+- [Simultaneous imports, and IDs that had lost digits, posted a debt twice](simultaneous-and-shortened-ids.md)
 - [`INV-1` was posted beside a stored `="INV-1"`](text-beside-stored-formula.md)
 - [`--expect-total` made `net` accept a cut balance](total-accepts-cut-balance.md)

@@ -1,7 +1,7 @@
 # bugs/vault
 
 - [The audit passed a vault that was short, or that backed two ledgers](audit-of-unapplied-events.md)
-- [A ledger guessed what had become of a lost interval's deposits](deposits-of-a-lost-interval.md)
+- [A ledger guessed what had become of a lost interval's deposits](deposits-of-a-lost-interval.md) (known issue)
 - [Any refusal raised the fees](fees-after-refusal.md)
 - [The provider's key was logged](key-in-url.md)
 - [A leftover allowance blocked deposits](leftover-allowance.md)

@@ -22,6 +22,8 @@ type routedCommand struct {
 	// command is nil if the write is post.
 	command *pb.LedgerCommand
 	post    wire.Post
+	// isIDResolved sends post as a command, because the flat form lacks that field.
+	isIDResolved bool
 }
 
 // routeWrite authorises and validates write, and overwrites routed, which is zero, with its ledger command.
@@ -73,6 +75,13 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write, routed *rou
 	}
 	if err := s.markMissingFundsPermission(client, routed); err != nil {
 		return err
+	}
+	if write.GetPost().GetIsIdResolved() {
+		// A ledger of an earlier version gets a plain post.
+		err := s.groups.Ledgers[routed.ledger-1].CheckVersion(machine.VersionResolvedPosts)
+		if routed.isIDResolved = err == nil; err.GetRetryable() {
+			return err
+		}
 	}
 	if routed.minVersion != 0 {
 		if err := s.groups.Ledgers[routed.ledger-1].CheckVersion(routed.minVersion); err != nil {

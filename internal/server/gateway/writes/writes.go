@@ -255,7 +255,12 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 		part.idClasses = append(part.idClasses, classifyID(routed))
 	}
 	part.indexes = append(part.indexes, index)
-	if routed.command == nil {
+	if routed.command == nil && routed.isIDResolved {
+		post := routed.post.BuildMessage()
+		post.IsIdResolved = true
+		part.batch = wire.AppendLedgerCommand(part.batch, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+		part.postCount++
+	} else if routed.command == nil {
 		part.batch = wire.AppendPost(part.batch, &routed.post)
 		part.postCount++
 	} else {
