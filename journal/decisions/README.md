@@ -27,7 +27,7 @@
 - [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
-- [Continuous backups, and the end of `reapply`](continuous-backup.md) (known issue)
+- [Continuous backups, and the end of `reapply`](continuous-backup.md)
 - [The shard's data path](coordinator-data-path.md)
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
@@ -136,7 +136,7 @@
 - [Packet loss between sites: several TCP connections for one](striped-connections.md) (known issue)
 - [The model of the swap](swap-model.md)
 - [Timeout staggering](timeout-staggering.md)
-- [A member's tokens are revoked by epoch](token-epochs.md) (known issue)
+- [A member's tokens are revoked by epoch](token-epochs.md)
 - [Trades settle payment versus payment](trades.md)
 - [Used IDs, new attempts and write-offs](used-ids.md)
 - [The pace of a value date](value-date-release.md)

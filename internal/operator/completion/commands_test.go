@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/fault"
@@ -90,6 +91,57 @@ func TestCopiesFromBackupsAreALoggedLossWithoutAnyWitness(t *testing.T) {
 		}
 		group.Close()
 	}
+}
+
+func TestRestoreKeepsTheLaterCopiesAndCompletesTheLegsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	f, location, directory := startFixture(t, "archive_count=2"), t.TempDir(), t.TempDir()
+	earlierArchive, _ := f.Config.Settings.GetArchiveID(config.NodeID{Role: config.RoleLedger, Group: 2})
+	if earlierArchive == config.BackupArchiveID {
+		t.Fatalf("ledger 2 has archive=%s, expected the other one", earlierArchive)
+	}
+	f.depositFunds(1, "alice", amount)
+	require.NoError(t, f.runCommand("backup", "enable", location, "--interval", "1s"))
+	require.NoError(t, f.runCommand("backup", "status", "--wait", "1m"))
+	f.StopProcess(earlierArchive, false)
+	f.depositFunds(2, "bob", amount)
+	f.settleCycle(f.postRing("split", []uint32{1, 2}, "alice", "bob"))
+	f.depositFunds(1, "carol", amount)
+	confirmedAt := time.Now()
+	clustertest.WaitUntil(t, func() error {
+		err := f.runCommand("cluster", "restore", location, directory)
+		_, after, _ := strings.Cut(err.Error(), "ledger-1 until ")
+		if copyTime, _ := time.Parse(time.RFC3339, strings.SplitN(after, "\n", 2)[0]); copyTime.After(confirmedAt.Add(f.Config.Settings.GetClockSkewMargin())) {
+			return nil
+		}
+		// An idle ledger appends no entry.
+		_, _ = f.api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "dave", Amount: 1, RequestId: fmt.Sprint(time.Now().UnixNano())})
+		return err
+	})
+	f.Kill()
+	require.NoError(t, f.runCommand("cluster", "restore", location, directory, "--accept-loss"))
+
+	started := clustertest.StartInDirectory(t, directory, "ledger_count=2", "finder_count=0", "first_timeout=5s", "archive_count=2")
+	f = &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": amount})
+	if _, err := f.api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "early", Ledger: 2}); err == nil || !strings.Contains(err.Error(), "complete-legs") {
+		t.Errorf("the resumption has err=%v, expected the advice to complete the legs", err)
+	}
+	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-1"))
+	if err := f.runCommand("cluster", "complete-legs", "ledger-2"); err == nil || !strings.Contains(err.Error(), "1 still missing") {
+		t.Fatalf("err=%v, expected a leg that waits for the lost writes", err)
+	}
+	f.depositFunds(2, "bob", amount)
+	f.postRing("split", []uint32{1, 2}, "alice", "bob")
+	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-2"))
+	if account, err := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 2, Participant: "alice"}); account.GetBalance() != amount {
+		t.Errorf("account={%v} and err=%v, expected balance=%d", account, err, amount)
+	}
+	for ledger := range uint32(2) {
+		_, err := f.api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1})
+		require.NoError(t, err)
+	}
+	f.settleCycle(f.postRing("back", []uint32{1, 2}, "bob", "alice"))
 }
 
 func TestAddedLedgerThatContinuesEmptyInheritsItsControlsAgain(t *testing.T) {

@@ -2,7 +2,7 @@
 
 - [An `admin` token without `read` got balances](admin-token-reads-balances.md)
 - [An agent without a configured token stopped after 7 days](agent-token-expiry.md)
-- [A delayed revocation ended a later token](delayed-revocation-ends-later-token.md)
+- [A delayed revocation ended a later token](delayed-revocation-ends-later-token.md) (known issue)
 - [Tokens escaped the revocation of their issuer in two ways](descendants-escape-revocation.md)
 - [A node with an expired certificate was ready](expired-certificate-ready.md)
 - [Expired tokens counted against a member's limit for a year](expired-tokens-fill-limit.md)

@@ -1,0 +1,26 @@
+# A restore lost the writes of intact groups
+
+**Found by** a review of the [continuous backup](../../decisions/continuous-backup.md).
+
+**Symptom.** While one group was detached from its log archive, the others were still copied. A restore discarded all those copies, and took every group back to the time of that detachment.
+
+**Cause.** It knew only consistent states, because copies of different times have split cycles.
+
+| Option | Verdict |
+|---|---|
+| Repeat the later commands on the consistent state | That was `reapply`, which had nine known losses or wrong answers |
+| Keep the later copies behind a flag | The default would still lose confirmed writes that the backup has |
+| Record a loss only for the groups with an earlier copy | The others' copies must then be proved consistent, which takes a barrier with several archives |
+| **Give each group its latest copy, and start it in a new loss epoch** | Chosen. The [completion of lost legs](../../decisions/completion-of-lost-legs.md) then applies unchanged, and no ledger resumes before it |
+
+**Fix.** The restore stores the epoch's first term in each replica, and no replicated rule changes. It does so only if the last copy has no consistent state, and some group has later entries.
+
+**Cost.** Such a restore needs `complete-legs` for every ledger, and the earlier groups' lost writes before it resumes. Its audit reports an accepted loss. `--time` gives the consistent state as before.
+With 3 ledgers on three loopback hosts, and a ledger and the shard 13 s behind, two rounds of `complete-legs` took 2 s and completed 293 legs. No cycle was split, and three closed days verified.
+
+**Tests.** `TestRestoreKeepsTheWritesOfAnIntactLedger`, `TestRestoreKeepsTheLaterCopiesAndCompletesTheLegsOfAnEarlierOne`.
+
+## Still open
+
+The completion finds a lost leg in the other groups' history. So the restore takes the consistent state if that history may have expired (`TestKnownIssueRestoreKeepsTheWritesBeyondTheHistoryRetention`), or if an added group has no copy.
+It needs that state before version 8 too, where a restored ledger takes no deposit for a waiting leg.
