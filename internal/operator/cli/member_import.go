@@ -13,6 +13,7 @@ import (
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,7 +40,8 @@ The optional columns "cap" (0 for none) and "mandate" (yes or no) set those cont
 Every other column with a value needs --column or --ignore.
 
 An invalid row, a totals row or a name that looks like another member's is refused with its row,
-and the others are added. The import can be repeated.`,
+and the others are added. A row for all ledgers sets no control while a row that may be its
+exception is invalid. The import can be repeated.`,
 		Example: "  cervane participant import members.csv --column participant=Name --column cap=Limit",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -61,6 +63,7 @@ and the others are added. The import can be repeated.`,
 		if err != nil {
 			return err
 		}
+		members = job.refuseOverridingRows(members, reader.ExceptionNames)
 		summary := memberImportSummary{
 			MemberCount: len(members), ErrorCount: len(job.rowErrors),
 			UnusedColumns: reader.UnusedColumns, SkippedRows: reader.SkippedRows,
@@ -128,6 +131,33 @@ func (j *memberImportJob) addMembers(rows []dayfile.Member) (added []dayfile.Mem
 		}
 	}
 	return added, nil
+}
+
+// refuseOverridingRows returns members without each row for all ledgers that may have an invalid row as its exception, whose
+// ledger it would overwrite.
+func (j *memberImportJob) refuseOverridingRows(members []dayfile.Member, exceptionNames map[int]string) []dayfile.Member {
+	// invalidRows has a row number by look-alike key, and by "" for an unknown participant.
+	invalidRows := map[string]int{}
+	for _, rowError := range j.rowErrors {
+		if name, isException := exceptionNames[rowError.Row]; isException {
+			for _, key := range lookalike.GetKeys(name) {
+				invalidRows[key] = cmp.Or(invalidRows[key], rowError.Row)
+			}
+		}
+	}
+	return slices.DeleteFunc(members, func(member dayfile.Member) bool {
+		if member.Ledger != 0 || member.EscrowCap == nil && member.HasMandate == nil {
+			return false
+		}
+		for _, key := range append(lookalike.GetKeys(member.Participant), "") {
+			if invalidRow := invalidRows[key]; invalidRow != 0 {
+				j.addError(&dayfile.RowError{File: j.arguments[0], Row: member.Row, Cause: fmt.Errorf(
+					"its controls are not set, because the invalid row %d may be an exception for one ledger; correct that row", invalidRow)})
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // setControls leaves each ledger that has a row of its own out of the row for all ledgers, so that no order of the calls, and no

@@ -111,3 +111,31 @@ func requireKnownAcceptance(t *testing.T, content string) {
 	}
 	knownissue.ExpectFailure(t, "expected a refusal", err)
 }
+
+func TestMemberFileWithoutALineEndingIsRefusedOnlyIfAmbiguous(t *testing.T) {
+	for content, isAmbiguous := range map[string]bool{
+		"participant\ncarol-tr":                   true,
+		"participant,mandate,ledger\nbob,yes,":    true,
+		"participant,ledger,cap\nbob,1,0":         true,
+		"participant,ledger,mandate\nbob,1,":      true,
+		"participant\n\"carol\"":                  false,
+		"participant,note\ncarol,new":             false,
+		"participant,cap,ledger\nbob,0,2":         false,
+		"participant,cap,ledger\nbob,,":           false,
+		"participant,ledger,cap\nbob,1,500.00":    false,
+		"participant,ledger,mandate\nbob,,no":     false,
+		"participant,cap,ledger,mandate\nb,5,1,1": false,
+	} {
+		options := ReadOptions{IgnoredHeaders: []string{"note"}}
+		if !strings.Contains(content, "note") {
+			options.IgnoredHeaders = nil
+		}
+		_, err := mixedFormat.NewReader(options).LoadMembers(writeFile(t, content))
+		if (err != nil) != isAmbiguous || err != nil && !strings.Contains(err.Error(), "no line ending") {
+			t.Errorf("content=%q has error=%v, expected is_ambiguous=%t", content, err, isAmbiguous)
+		}
+		options.DisabledChecks = []Check{CheckControlTotal}
+		_, err = mixedFormat.NewReader(options).LoadMembers(writeFile(t, content))
+		require.NoError(t, err)
+	}
+}

@@ -14,6 +14,8 @@ import (
 // Some damage leaves a valid file with other amounts. Only the file's source can tell which reading is right, so a file
 // that has both needs a control total.
 
+const cutCellCause = "the row has no line ending, so the file may be cut off in this cell; add one if it is whole"
+
 func (r *Reader) refusesDamage(hasControlTotal bool) bool {
 	isTotalChecked := hasControlTotal && len(r.options.ExpectedTotals) > 0
 	return (r.options.IsImport || r.options.ChecksDamage) && !isTotalChecked && r.options.IsEnabled(CheckControlTotal)
@@ -33,10 +35,9 @@ func (r *row) checkDamage() {
 		return
 	}
 	// A total covers only the amounts.
-	column := r.findCutColumn()
+	column := r.findCutColumn(r.getLedger)
 	if isCovered := hasControlTotal && column == r.table.schema.numberColumn; column != "" && r.source.refusesDamage(isCovered) {
-		r.rejectColumn(column, newDamageError(
-			"the row has no line ending, so the file may be cut off in this cell; add one if it is whole", isCovered))
+		r.rejectColumn(column, newDamageError(cutCellCause, isCovered))
 	}
 	if r.source.refusesDamage(hasControlTotal) && r.mayBeShifted() {
 		r.rejectColumn(r.table.schema.numberColumn, newDamageError(fmt.Sprintf(
@@ -46,7 +47,8 @@ func (r *row) checkDamage() {
 }
 
 // findCutColumn returns the column of the file's last cell, if further characters could change who pays how much, or when.
-func (r *row) findCutColumn() string {
+// getLedger returns 0 for a row that applies to all ledgers.
+func (r *row) findCutColumn(getLedger func() uint32) string {
 	if bytes.HasSuffix(r.text, []byte("\n")) || bytes.HasSuffix(r.text, []byte(`"`)) || bytes.HasSuffix(r.text, []byte("\r")) {
 		return ""
 	}
@@ -58,14 +60,14 @@ func (r *row) findCutColumn() string {
 		isWhole := false
 		switch column {
 		case t.schema.numberColumn:
-			decimalPlaces := t.format.GetDecimalPlaces(r.getLedger())
+			decimalPlaces := t.format.GetDecimalPlaces(max(getLedger(), 1))
 			isWhole = decimalPlaces > 0 && decimalPlaces != len("000") && len(lastCell) > decimalPlaces &&
 				strings.LastIndexAny(lastCell, ".,") == len(lastCell)-decimalPlaces-1
 		case "ledger":
-			isWhole = int(r.getLedger())*10 > len(t.format.DecimalPlaces)
+			isWhole = int(getLedger())*10 > len(t.format.DecimalPlaces)
 		case "value_date":
 			isWhole = len(lastCell) >= len(time.DateOnly)
-		case "urgent", "deadline":
+		case "urgent", "deadline", "mandate":
 			isWhole = lastCell != ""
 		case "at_ms", "currency", "reference", "counterparty_id":
 			isWhole = true

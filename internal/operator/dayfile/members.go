@@ -46,9 +46,13 @@ func (r *Reader) LoadMembers(path string) ([]Member, error) {
 		accountKey
 		column string
 	}
+	r.ExceptionNames = map[int]string{}
 	firstRows := map[controlKey]int{}
 	members, err := loadRows(r, path, layout, func(r *row) Member {
+		isMalformed := r.err != nil
 		member := r.getMember()
+		r.checkCutMember(member)
+		r.recordException(member.Participant, isMalformed)
 		for _, column := range []string{"cap", "mandate"} {
 			if r.err != nil || r.getCell(column) == "" {
 				continue
@@ -90,6 +94,33 @@ func (r *row) getMember() Member {
 		member.HasMandate = &hasMandate
 	}
 	return member
+}
+
+// checkCutMember refuses the file's last row if further characters could change its name or its controls.
+func (r *row) checkCutMember(member Member) {
+	if r.err != nil || !r.source.options.IsEnabled(CheckControlTotal) {
+		return
+	}
+	column := r.findCutColumn(func() uint32 { return member.Ledger })
+	hasControl := member.EscrowCap != nil || member.HasMandate != nil
+	if column != "" && (column != "ledger" || hasControl) {
+		r.rejectColumn(column, newDamageError(cutCellCause, false))
+	}
+}
+
+// recordException adds the row to ExceptionNames if it may be for one ledger. isMalformed says that its cells may be misaligned.
+func (r *row) recordException(name string, isMalformed bool) {
+	invalidColumn := ""
+	if r.err != nil {
+		invalidColumn = r.err.Column
+	}
+	if !r.hasColumn("ledger") || r.getCell("ledger") == "" && invalidColumn != "ledger" && !isMalformed {
+		return
+	}
+	if isMalformed || invalidColumn == "participant" {
+		name = ""
+	}
+	r.source.ExceptionNames[r.number] = name
 }
 
 // getCap returns the cap in minor units of ledger, or of every ledger for 0.

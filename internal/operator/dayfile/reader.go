@@ -65,6 +65,9 @@ type Reader struct {
 	// UnusedColumns names the ignored columns of the files read so far.
 	UnusedColumns []string
 	SkippedRows   []SkippedRow
+	// ExceptionNames has, by row number, the participant of each valid or invalid row of LoadMembers that may be for one
+	// ledger. It is "" if the participant is unknown.
+	ExceptionNames map[int]string
 
 	format  Format
 	options ReadOptions

@@ -2,6 +2,7 @@
 
 - [An import assumed that debts were due, and that a file was whole](assumed-meaning.md)
 - [A statement's debits were deposited, and its credits skipped](bank-statement-directions.md)
+- [A file of members was accepted although it was cut off](cut-member-file.md)
 - [An import with `--disable-check id-format` posted its earlier rows again](disabled-check-posts-twice.md)
 - [A dry run counted the addition of a look-alike as applied](dry-run-accepts-lookalike.md)
 - [A dry run misreported rows above the approval threshold](dry-run-misreports-approvals.md)
@@ -28,6 +29,7 @@
 - [An import took `Main` and `pcs` for months](import-takes-prefixes-for-months.md)
 - [An import takes ordinary words for months](import-takes-words-for-months.md)
 - [An import missed dates and subtotals in spellings that it did not know](import-unknown-spellings.md)
+- [An invalid row lifted a ledger's cap](invalid-exception-lifts-control.md)
 - [A debit with a longer label was deposited](longer-debit-label.md)
 - [Imports that could not finish](needless-refusals.md)
 - [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)
