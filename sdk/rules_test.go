@@ -43,7 +43,7 @@ var sharedRules = ruleTests{
 }
 
 // packageRules covers what only Python and TypeScript do for their caller.
-var packageRules = ruleTests{"divided posts": checkDividedPosts, "stored position": checkStoredPosition}
+var packageRules = ruleTests{"divided posts": checkDividedPosts, "stored position": checkStoredPosition, "daily follower": checkDailyFollower}
 
 func (r ruleTests) runAll(t *testing.T, start startDriverFunc) {
 	for name, check := range r {
@@ -271,6 +271,23 @@ func checkStoredPosition(t *testing.T, start startDriverFunc) {
 	expectAnswer := gateway.startClient(t, start, 1)
 	expectAnswer("follow", "paid")
 	expectAnswer("follow", "CURSOR_EXPIRED", "after cursor=5")
+}
+
+// The start time holds until both ledgers of the network have a cursor. Ledger 3 is added later.
+func checkDailyFollower(t *testing.T, start startDriverFunc) {
+	var hasStartTime [4]atomic.Bool
+	gateway := &mockGateway{stream: func(_ context.Context, request *pb.StreamParticipantEventsRequest, stream flatStream) error {
+		ledger := request.Ledgers[0]
+		hasStartTime[ledger].Store(request.FromTip)
+		return stream.Send(&pb.FlatEventBatch{Ledger: ledger, Cursor: 1})
+	}}
+	expectAnswer := gateway.startClient(t, start, 1)
+	for ledger := 1; ledger < len(hasStartTime); ledger++ {
+		expectAnswer(fmt.Sprint("follow-until ", ledger), "OK")
+		if actual, expected := hasStartTime[ledger].Load(), ledger <= 2; actual != expected {
+			t.Errorf("ledger=%d has from_tip=%t, expected %t", ledger, actual, expected)
+		}
+	}
 }
 
 func checkFork(t *testing.T, start startDriverFunc) {

@@ -26,6 +26,9 @@ async function runCommand(command, argument = '1') {
     return result.error?.code ?? `resent=${result.resent}`;
   } else if (command === 'remove') {
     await client.callMethod('RemoveMember', {});
+  } else if (command === 'follow-until') {
+    const untilDay = {ledgers: [{ledger: Number(argument), lastCursor: 1n}]};
+    await client.followEvents(JSON.parse(storedPosition), {untilDay, onProgress: storePosition}).next();
   } else if (command === 'follow') {
     const position = JSON.parse(storedPosition);
     for await (const event of client.followEvents(position, {onProgress: storePosition})) {

@@ -37,6 +37,9 @@ def run_command(command, argument="1"):
         for event in client.follow_events(position, on_progress=store_position):
             store_position(position)
             return event.id
+    elif command == "follow-until":
+        position = Position(**json.loads(stored_position))
+        list(client.follow_events(position, {int(argument): 1}, on_progress=store_position))
     elif command == "fork" and os.fork():
         # The child answers this command and the later ones.
         os._exit(os.wait()[1])

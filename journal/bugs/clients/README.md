@@ -1,6 +1,7 @@
 # bugs/clients
 
 - [Commands and pipelines misreported or never ended](commands.md)
+- [A daily follower expired at an added ledger](daily-follower-keeps-start-time.md)
 - [With `FromTip`, three followers of the Go SDK skipped events](followers-skip-to-first-batch.md)
 - [Flat events lacked a cancellation or a reference](incomplete-flat-events.md)
 - [A slow consumer never got past a large log entry](large-entry.md)

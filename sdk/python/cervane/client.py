@@ -184,14 +184,15 @@ class Client:
             )
 
         following.normalize_position(position)
-        failure_count, silences, ledgers = 0, following.LedgerSilences(), set(until_cursors or ())
+        failure_count, silences, network_ledgers = 0, following.LedgerSilences(), set[int]()
         requests = following.StreamRequests()
         while not is_finished():
             token = self._token
             try:
-                if not ledgers:
+                if not network_ledgers and (position.start_time_ms or not until_cursors):
                     network = self._transport.call_method("GetNetwork", token, {})
-                    ledgers = {description["ledger"] for description in network["ledgers"]}
+                    network_ledgers = {description["ledger"] for description in network["ledgers"]}
+                ledgers = set(until_cursors or network_ledgers)
                 silences.begin_stream(until_cursors or ledgers.union(position.cursors))
                 request = requests.build_request(position, ledgers)
                 request.update(participant=participant, ledgers=list(until_cursors or ()))
@@ -203,7 +204,8 @@ class Client:
                     for event in batch["events"]:
                         yield convert_message(Event, event)
                     following.finish_batch(position, batch)
-                    if until_cursors is None and ledgers.issubset(position.cursors):
+                    if network_ledgers.issubset(position.cursors):
+                        # Any ledger that is added later starts at its first event.
                         position.start_time_ms = 0
                     if on_progress:
                         on_progress(position)

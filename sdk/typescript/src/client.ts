@@ -209,11 +209,15 @@ export class Client {
     });
     const selectedLedgers = untilDay?.ledgers.map(({ledger}) => ledger);
     const [silences, requests] = [new LedgerSilences(), new StreamRequests()];
-    for (let failureCount = 0, ledgers = selectedLedgers; !isFinished(); failureCount++) {
+    let networkLedgers: number[] | undefined;
+    for (let failureCount = 0; !isFinished(); failureCount++) {
       const token = this.#token;
       try {
-        ledgers ??= (await this.#transport.callMethod<{ledgers: {ledger: number}[]}>('GetNetwork', token, {}))
-          .ledgers.map(({ledger}) => ledger);
+        if (position.startTimeMs || !selectedLedgers) {
+          networkLedgers ??= (await this.#transport.callMethod<{ledgers: {ledger: number}[]}>('GetNetwork', token, {}))
+            .ledgers.map(({ledger}) => ledger);
+        }
+        const ledgers = selectedLedgers ?? networkLedgers ?? [];
         silences.beginStream(selectedLedgers ?? [...ledgers, ...Object.keys(position.cursors).map(Number)]);
         const request = {participant, ledgers: selectedLedgers, ...requests.buildRequest(position, ledgers)};
         const batches = this.#transport.readStream<EventBatch>(
@@ -224,7 +228,8 @@ export class Client {
           startBatch(position, batch);
           yield* batch.events.map(decodeRecord<Event>);
           finishBatch(position, batch);
-          if (!untilDay && ledgers.every((ledger) => ledger in position.cursors)) {
+          if (networkLedgers?.every((ledger) => ledger in position.cursors)) {
+            // Any ledger that is added later starts at its first event.
             delete position.startTimeMs;
           }
           await onProgress?.(position);
