@@ -260,6 +260,8 @@ const (
 	VersionGuardTable = 8
 	// VersionPendingIDs: an ID that awaits an approval takes no other fields from a member either.
 	VersionPendingIDs = 8
+	// VersionAwaitedMembers: a gateway's rejection with APPROVAL_PENDING is no verdict, and holds back the dependent writes.
+	VersionAwaitedMembers = 8
 	// VersionDecisionVerdicts: the used ID of an approval's decision keeps the verdict of the decided write.
 	VersionDecisionVerdicts = 8
 	// VersionCaselessVaultAddresses: a vault's address pattern and excluded addresses match in any letter case.

@@ -52,8 +52,12 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 		}
 	}()
 	approval, isOvertaking := l.describeLargeWrite(command), undecided.isOvertakenBy(command)
-	if cmp.Or(command.Rejection, command.GetPost().GetRejection()) != nil {
+	if rejection := cmp.Or(command.Rejection, command.GetPost().GetRejection()); rejection != nil {
 		approval = nil
+		// The gateway marks a write that names the member that an earlier deposit's approval will add.
+		if l.version >= machine.VersionAwaitedMembers && rejection.Code == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
+			isOvertaking = true
+		}
 	}
 	if approval == nil && !isOvertaking && !l.isAwaitingApproval(command) {
 		result = l.applyCommand(machine.RoleGateway, command)
@@ -88,7 +92,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 			"another void of the withdrawal awaits a second operator as approval_id=%s on ledger=%d; decide that approval", earlierVoid.Id, l.config.ID))
 	case isOvertaking:
 		return newRejection(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
-			"an earlier write of the batch awaits a second operator on ledger=%d; this one depends on it, so repeat it after the decision", l.config.ID)
+			"this write on ledger=%d depends on an earlier one of the batch that awaits a second operator, so repeat it after the decision", l.config.ID)
 	}
 	if rejection := l.checkNewApproval(l.isActorDelegated); rejection.GetRetryable() {
 		return &pb.LedgerResult{Error: rejection}
@@ -194,6 +198,9 @@ func (l *Ledger) computeWriteDigest(command *pb.LedgerCommand) uint64 {
 	command = proto.CloneOf(command)
 	if command.Rejection = nil; command.GetPost() != nil {
 		command.GetPost().Rejection = nil
+	}
+	if transfer := command.GetTransfer(); transfer != nil && l.version >= machine.VersionIDSpellings {
+		transfer.IgnoresLeadingZeros = false
 	}
 	return computeRequestDigest(command)
 }

@@ -62,6 +62,24 @@ func (f *fixture) applyRestore() {
 	f.history.Apply(f.ledger, &machine.Entry{Version: f.version, Index: f.index, TimeMS: f.timeMS, FollowsRestore: true})
 }
 
+func TestPendingDepositIsRepeatedWithAndWithoutIgnoresLeadingZeros(t *testing.T) {
+	t.Parallel()
+	for version, expectedCode := range map[uint8]pb.ErrorCode{
+		machine.VersionIDSpellings - 1: pb.ErrorCode_ERROR_CODE_ID_CONFLICT, machine.VersionIDSpellings: codeApprovalPending,
+	} {
+		for _, isImportFirst := range []bool{true, false} {
+			olga := newFundedFixtureInVersion(t, version).asOperator("olga")
+			newDeposit := func(isImport bool, amount int64) *pb.TransferCommand {
+				return &pb.TransferCommand{RequestId: "wire", Payer: swap.Issuer, Payee: "bob", Amount: amount, IgnoresLeadingZeros: isImport}
+			}
+			olga.expectWrite(buildThreshold(10), codeSuccess)
+			olga.expectWrite(newDeposit(isImportFirst, 50), codeApprovalPending)
+			olga.expectWrite(newDeposit(!isImportFirst, 50), expectedCode)
+			olga.expectWrite(newDeposit(!isImportFirst, 51), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+		}
+	}
+}
+
 func TestGuardTableHasNoEmptyCell(t *testing.T) {
 	t.Parallel()
 	sampled := map[reflect.Type]bool{}

@@ -3,8 +3,10 @@
 - [The limit on pending approvals was a retryable error](approval-limit-retried.md)
 - [A batch's later item overtook one that awaited its approval](batch-overtakes-approval.md)
 - [A repeated decision lost its write's error](decision-after-expiry.md)
+- [Unrelated items of a batch got `APPROVAL_PENDING`](independent-items-await-approval.md)
 - [A member could apply fields that had got `ID_CONFLICT`](member-reuses-pending-id.md)
 - [`ID_CONFLICT` beside a pending approval could still become a success](pending-conflict-not-final.md)
+- [A pending deposit conflicted with its own repetition](pending-deposit-conflicts-with-itself.md)
 - [A write that awaited its approval executed without it, or lost its ID](pending-id-reused.md)
 - [Previews disagreed with the writes](previews-copy-rules.md)
 - [A token without `funds` triggered an urgent payment](release-without-funds.md)

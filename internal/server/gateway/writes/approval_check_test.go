@@ -91,6 +91,29 @@ func TestBatchWaitsForTheMemberThatAnApprovalAdds(t *testing.T) {
 	f.ApplyWrites(t, writes...)
 }
 
+func TestIndependentItemsDoNotWaitForTheMemberThatAnApprovalAdds(t *testing.T) {
+	t.Parallel()
+	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)
+	f.AddMembers(t, "bob")
+	f.ApplyWrites(t, apitest.NewDeposit(2, "bob", "earlier", 1))
+	writes := []*pb.Write{
+		apitest.NewDeposit(2, "new", "wire", 500), apitest.NewPost(2, "bob", "fee", "new", 5), apitest.NewPost(1, "bob", "fee", "new", 5),
+		apitest.NewDeposit(2, "bob", "earlier", 1), apitest.NewDeposit(2, "bob", "unrelated", 1), apitest.NewDeposit(1, "bob", "unrelated", 1),
+	}
+	response, err := f.Operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: writes})
+	require.NoError(t, err)
+	for _, result := range response.Results[:3] {
+		apitest.ExpectError(t, result.Error, codeApprovalPending)
+	}
+	for offset, result := range response.Results[3:] {
+		if isDuplicate := offset == 0; result.Error != nil || result.Duplicate != isDuplicate {
+			t.Errorf("result={%v}, expected no error and duplicate=%t", result, isDuplicate)
+		}
+	}
+	f.decideAll(pb.ApprovalApproved)
+	f.ApplyWrites(t, writes...)
+}
+
 func TestVaultWhoseBindingIsPendingBacksNoOtherLedger(t *testing.T) {
 	t.Parallel()
 	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -91,8 +92,14 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 		} else if refusals[write.ledger-1] == nil && slices.ContainsFunc(write.references[:], func(reference members.Reference) bool {
 			return awaitedNames[reference.Name] && checkMember(reference) != nil
 		}) {
-			refusals[write.ledger-1] = pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
+			pending := pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
 				"a write of the batch names a member that the approval of an earlier deposit will add, so repeat it after the decision")
+			// The ledger knows which later writes depend on this one, but an older version would store pending as a verdict.
+			if p.service.groups.Ledgers[write.ledger-1].CheckVersion(machine.VersionAwaitedMembers) != nil {
+				refusals[write.ledger-1] = pending
+			} else if !write.rejection.GetRetryable() {
+				write.rejection = pending
+			}
 		}
 		err := apierror.GetFirst(refusals[write.ledger-1], write.rejection,
 			write.earlyErrors[0], checkMember(write.references[0]), write.earlyErrors[1], checkMember(write.references[1]))
