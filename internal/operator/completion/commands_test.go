@@ -144,6 +144,33 @@ func TestRestoreKeepsTheLaterCopiesAndCompletesTheLegsOfAnEarlierOne(t *testing.
 	f.settleCycle(f.postRing("back", []uint32{1, 2}, "bob", "alice"))
 }
 
+// A restore onto separate machines starts such a ledger, whose loss no "accept-loss" has followed.
+func TestCompletionRestoresTheSettingsThatALedgerHasLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	require.NoError(t, f.WaitUntilAttached(t.Context()))
+	startArchive := f.StopProcess(config.BackupArchiveID, false)
+	require.NoError(t, f.runCommand("cluster", "set", "first_timeout=6s"))
+	changed, err := cluster.Open(f.ClusterFile)
+	require.NoError(t, err)
+	defer changed.Close()
+	require.NoError(t, changed.StoreSettings(t.Context()))
+	f.depositFunds(1, "alice", amount)
+	_, restart := f.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/1"})
+	restart()
+	startArchive()
+	group := f.NewGroupClient(config.RoleLedger, 1)
+	defer group.Close()
+	clustertest.WaitUntil(t, func() error {
+		_, err := group.AcceptDataLoss(t.Context())
+		return err
+	})
+	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-1"))
+	if stored, err := changed.GetStoredSettings(t.Context()); err != nil || stored.FirstTimeout != 6*time.Second {
+		t.Errorf("ledger 1 has first_timeout=%s and err=%v, expected 6s", stored.FirstTimeout, err)
+	}
+}
+
 func TestAddedLedgerThatContinuesEmptyInheritsItsControlsAgain(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
