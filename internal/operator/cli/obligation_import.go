@@ -22,6 +22,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -376,7 +377,7 @@ func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {
 
 // isRejectedApproval reports whether rejection is a ledger's verdict on a post that needed an approval.
 func isRejectedApproval(rejection *pb.Error) bool {
-	return rejection.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && rejection.NextAttempt != 0
+	return rejection.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && rejection.NextAttempt != 0 && !swap.IsDelegationError(rejection)
 }
 
 func (j *importJob) addRejection(row *dayfile.Obligation, rejection *pb.Error) {

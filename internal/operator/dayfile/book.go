@@ -90,7 +90,9 @@ func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligatio
 
 func (r *Reader) indexObligations(path string, obligations []Obligation, policy RepeatedIDPolicy) (*Book, error) {
 	book := &Book{Obligations: obligations[:0], seed: maphash.MakeSeed(), slots: make([]uint32, 2*len(obligations)+1)}
-	book.mergesSpellings, book.mergesFormulas = r.options.IsImport && r.options.IsEnabled(CheckIDFormat), r.options.IsImport
+	// A ledger takes the spellings of an imported deposit's ID for one, whichever checks are disabled.
+	hasDeposits := len(obligations) > 0 && obligations[0].Debtor == swap.Issuer
+	book.mergesSpellings, book.mergesFormulas = r.options.IsImport && (hasDeposits || r.options.IsEnabled(CheckIDFormat)), r.options.IsImport
 	for _, obligation := range obligations {
 		slot := book.findSlot(obligation.Ledger, obligation.Debtor, obligation.ID)
 		if *slot == 0 {
@@ -123,12 +125,14 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 		}
 		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d %s",
 			first.Debtor, first.Ledger, first.Row, problem)
-		if first.Debtor == swap.Issuer {
+		if hasDeposits {
 			cause = fmt.Errorf("the deposit of %s to %q in row %d has this ID on ledger %d too; each deposit needs its own",
 				money.Format(first.Amount, r.format.GetDecimalPlaces(first.Ledger)), first.Creditor, first.Row, first.Ledger)
 		}
 		if lookalike.UnwrapFormula(first.ID) != lookalike.UnwrapFormula(obligation.ID) {
-			cause = CheckIDFormat.Wrap(fmt.Errorf("is another spelling of id=%q: %w", first.ID, cause))
+			if cause = fmt.Errorf("is another spelling of id=%q: %w", first.ID, cause); !hasDeposits {
+				cause = CheckIDFormat.Wrap(cause)
+			}
 		}
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
 		if err := r.reportRowError(conflict); err != nil {

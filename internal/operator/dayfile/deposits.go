@@ -43,10 +43,12 @@ func (r *row) rejectDebit() {
 			continue
 		}
 		cell, column, statistics := r.cells[index], r.table.getHeaderName(index), r.table.getStatistics()
-		switch labels := &statistics.directionLabels[index]; {
-		case labels.isDebit(cell):
+		labels := &statistics.directionLabels[index]
+		// Beside signed amounts, a label contradicts a positive one. It may be a booking text, such as a collected direct debit.
+		switch isDebit := labels.isDebit(cell); {
+		case isDebit && !statistics.hasDebitAmount:
 			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, so it %w", cell, column, errUnskippedDebit))
-		case labels.mayBeDebit(cell, statistics.hasDebitAmount):
+		case isDebit || labels.mayBeDebit(cell, statistics.hasDebitAmount):
 			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, which may mark a debit; delete the row if it is one", cell, column))
 		}
 	}

@@ -2,7 +2,10 @@ package dayfile
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
 )
 
 func TestOnlyTheCreditsOfABankStatementAreDeposits(t *testing.T) {
@@ -34,6 +37,47 @@ func TestUnknownLabelInAColumnOfDirectionsDepositsNoDebit(t *testing.T) {
 		path := writeFile(t, fmt.Sprintf(header+"R-1,a,1,100.00,%s\nR-2,a,1,30.00,%s\n", labels[0], labels[1]))
 		_, err := mixedFormat.NewReader(options).LoadDeposits(path)
 		requireErrorContaining(t, err, fmt.Sprintf(`has %q in column "Kind", which may mark a debit`, labels[1]))
+	}
+}
+
+func TestDebitLabelOfAPositiveSignedAmountIsNotSkipped(t *testing.T) {
+	for _, labels := range [][3]string{{"Gutschrift", "Lastschrift", "Entgelt"}, {"", "DB", ""}} {
+		path := writeFile(t, fmt.Sprintf("id,participant,ledger,amount,Kind\nR-1,a,1,100.00,%s\nR-2,a,1,50.00,%s\nR-3,b,1,-20.00,%s\n", labels[0], labels[1], labels[2]))
+		options := ReadOptions{IgnoredHeaders: []string{"Kind"}, SkippedCauses: []error{ErrCreditNote}}
+		_, err := mixedFormat.NewReader(options).LoadDeposits(path)
+		requireErrorContaining(t, err, fmt.Sprintf(`has %q in column "Kind", which may mark a debit`, labels[1]))
+		options.DisabledChecks = []Check{CheckDebits}
+		if book, err := mixedFormat.NewReader(options).LoadDeposits(path); err != nil || len(book.Obligations) != 2 {
+			t.Errorf("labels=%q: book=%+v and error=%v, expected both positive rows", labels, book, err)
+		}
+	}
+}
+
+func TestUnsignedDebitWithALongOrUnknownLabelIsRefused(t *testing.T) {
+	for _, testCase := range [][3]string{
+		{"Kind", "Credit transfer", "Direct debit"}, {"Kind", "ACH_CREDIT", "ACH_DEBIT"}, {"Kind", "SEPA-Gutschrift", "SEPA-Lastschrift"},
+		{"Kind", "Paid in", "Paid out"}, {"Kind", "Inbound", "Outbound"}, {"Kind", "Eingang", "Ausgang"}, {"Kind", "Abono", "Cargo"},
+		{"Debit/Credit", "Money in", "Uttag"}, {"D/C", "", "Uttag"}, {"Direction", "Credit transfer", "Sent"},
+	} {
+		credit := fmt.Sprintf("id,participant,ledger,amount,%s\nR-1,a,1,100.00,%s\n", testCase[0], testCase[1])
+		options := ReadOptions{IgnoredHeaders: testCase[:1], SkippedCauses: []error{ErrCreditNote}}
+		_, err := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, credit+"R-2,a,1,30.00,"+testCase[2]+"\n"))
+		requireErrorContaining(t, err, fmt.Sprintf("has %q in column %q, which may mark a debit", testCase[2], testCase[0]))
+		_, err = mixedFormat.NewReader(options).LoadDeposits(writeFile(t, credit))
+		require.NoError(t, err)
+	}
+	const ordinary = "id,participant,ledger,amount,Payer\nR-1,a,1,100.00,Acme Cargo Ltd\nR-2,a,1,30.00,Debitel\nR-3,a,1,7.00,Eat Out Inc\n"
+	_, err := mixedFormat.NewReader(ReadOptions{IgnoredHeaders: []string{"Payer"}}).LoadDeposits(writeFile(t, ordinary))
+	require.NoError(t, err)
+}
+
+func TestSpellingsOfOneIDAreNeverTwoDeposits(t *testing.T) {
+	for _, disabledChecks := range [][]Check{nil, {CheckIDFormat}} {
+		options := ReadOptions{IsImport: true, IgnoredHeaders: []string{"Bank"}, DisabledChecks: disabledChecks}
+		_, err := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, "id,participant,ledger,amount,Bank\n7,a,1,5.00,first\n007,a,1,5.00,second\n"))
+		if requireErrorContaining(t, err, `another spelling of id="7"`); strings.Contains(err.Error(), "--disable-check") {
+			t.Errorf("error=%q offers a flag, but the ledger would make one deposit", err)
+		}
 	}
 }
 

@@ -33,6 +33,9 @@ func (t *table) collectStatistics() *statistics {
 		marks: map[money.DecimalMark]bool{}, dateOrders: map[dateShape]DateOrder{},
 		samples: make([]string, len(t.header)), directionLabels: make([]directionLabels, len(t.header)),
 	}
+	for index, name := range t.header {
+		result.directionLabels[index].hasDirectionHeader = t.schema.hasDirections && directionHeader.MatchString(name)
+	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
 		if err != nil {

@@ -366,6 +366,8 @@ const (
 	VersionLostIntervalReturns = 8
 	// VersionResolvedPosts: a ledger applies pb.PostCommand.is_id_resolved.
 	VersionResolvedPosts = 8
+	// VersionDelegationVerdicts: the repetition of a post that its token could not send for approval names that cause.
+	VersionDelegationVerdicts = 8
 )
 
 // Outcomes and events.

@@ -75,7 +75,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", stored.Approval.Id, l.config.ID)
 	case stored != nil && l.hasPaidFlag(command) && !l.hasPaidFlag(stored.Command) && !isOvertaking:
 		if l.isActorDelegated {
-			return &pb.LedgerResult{Error: newDelegationError("replace a write that awaits an approval")}
+			return &pb.LedgerResult{Error: swap.NewDelegationError("replace a write that awaits an approval")}
 		}
 		// The stored withdrawal would be paid again. Its request ID stays unused for command.
 		replaced := proto.CloneOf(stored.Approval)
@@ -142,7 +142,7 @@ func (l *Ledger) checkNewApproval(isDelegated bool) *pb.Error {
 	const format = "ledger=%d has its maximum of %d writes that await an approval"
 	switch {
 	case isDelegated:
-		return newDelegationError("send a write above the approval threshold")
+		return swap.NewDelegationError("send a write above the approval threshold")
 	case l.approvals.GetCount() < maxPendingApprovals:
 		return nil
 	case l.version < machine.VersionFinalApprovalLimit:
@@ -212,12 +212,6 @@ func (l *Ledger) reportPendingApproval(approval *pb.Approval) *pb.LedgerResult {
 	return result
 }
 
-// newDelegationError refuses a token that another token has issued, because one person could hold both.
-func newDelegationError(action string) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"only a token that is signed with the cluster's files can %s, not one that another token has issued", action)
-}
-
 func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerResult {
 	if command.State != pb.ApprovalApproved && command.State != pb.ApprovalRejected {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "state=%s, expected %s or %s",
@@ -238,7 +232,7 @@ func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerRes
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"operator=%q has sent the write of approval_id=%s, so another operator must approve it", decided.Operator, decided.Id)
 	case l.isActorDelegated:
-		return &pb.LedgerResult{Error: newDelegationError("approve a write")}
+		return &pb.LedgerResult{Error: swap.NewDelegationError("approve a write")}
 	case isRemoved(decided.Participant) || isRemoved(decided.Counterparty):
 		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "a party has been removed since the write was sent")
 	case l.describeIfAboveThreshold(stored.Command).GetAmount() > decided.Amount:

@@ -134,7 +134,7 @@ func (l *Ledger) attestEvents(command *pb.AttestCommand) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%q is no attestor of ledger=%d", attestor, l.config.ID)
 	}
 	if l.isActorDelegated {
-		return &pb.LedgerResult{Error: newDelegationError("report a vault's events")}
+		return &pb.LedgerResult{Error: swap.NewDelegationError("report a vault's events")}
 	}
 	if err := swap.ValidateChainEvents(command.Events); err != nil {
 		return &pb.LedgerResult{Error: err}

@@ -39,6 +39,9 @@ const (
 	verdictCancelled = 0x101
 )
 
+// verdictDelegated replaces PERMISSION_DENIED for a post whose rejection was a swap.NewDelegationError.
+const verdictDelegated = 0x102
+
 func computeCommandDigest(command pb.Marshaler) uint64 {
 	digest := sha256.Sum256(pb.Encode(command))
 	return binary.LittleEndian.Uint64(digest[:])
@@ -278,6 +281,9 @@ func repeatRejectedPost(ledgerID uint32, command *wire.Post, record machine.IDRe
 	if code := pb.ErrorCode(record.Verdict); record.Digest == computeAttemptDigest(command) {
 		result = newRejection(code, "attempt=%d of id=%q of debtor=%q was rejected with %s on ledger=%d",
 			record.Detail, command.ID, command.Debtor, formatCode(code), ledgerID)
+		if record.Verdict == verdictDelegated {
+			result.Error = swap.NewDelegationError("send a write above the approval threshold")
+		}
 		result.Duplicate = true
 	}
 	return addNextAttempt(result, record.Detail)
@@ -305,9 +311,11 @@ func (l *Ledger) recordRejectedPost(
 	if rejection.Error.Retryable {
 		return rejection
 	}
-	l.history.PutID(key, machine.IDRecord{
-		Digest: computeAttemptDigest(command), Detail: command.Attempt, Verdict: uint16(rejection.Error.Code),
-	})
+	verdict := uint16(rejection.Error.Code)
+	if swap.IsDelegationError(rejection.Error) && l.version >= machine.VersionDelegationVerdicts {
+		verdict = verdictDelegated
+	}
+	l.history.PutID(key, machine.IDRecord{Digest: computeAttemptDigest(command), Detail: command.Attempt, Verdict: verdict})
 	return addNextAttempt(rejection, command.Attempt)
 }
 

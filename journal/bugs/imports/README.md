@@ -3,6 +3,7 @@
 - [An import assumed that debts were due, and that a file was whole](assumed-meaning.md)
 - [A statement's debits were deposited, and its credits skipped](bank-statement-directions.md)
 - [A file of members was accepted although it was cut off](cut-member-file.md)
+- [An import with `--disable-check id-format` dropped a deposit](disabled-check-drops-deposit.md)
 - [An import with `--disable-check id-format` posted its earlier rows again](disabled-check-posts-twice.md)
 - [A dry run counted the addition of a look-alike as applied](dry-run-accepts-lookalike.md)
 - [A dry run misreported rows above the approval threshold](dry-run-misreports-approvals.md)
@@ -11,6 +12,7 @@
 - [The Python example misread files, and exited 0](example-misreads-files.md)
 - [The Python example ended with a traceback on a proxy's reply](example-proxy-replies.md)
 - [The Python example stopped at a reply without a verdict](example-stops-on-broken-reply.md)
+- [A row that its token could not post stopped an import, or was never posted](forbidden-rows.md)
 - [A saved file was posted or deposited again](id-spellings.md)
 - [An import dropped rows without a word](import-drops-rows.md)
 - [An import gave up 20 s into one ledger's outage](import-gives-up-in-outage.md)
@@ -30,6 +32,7 @@
 - [An import takes ordinary words for months](import-takes-words-for-months.md)
 - [An import missed dates and subtotals in spellings that it did not know](import-unknown-spellings.md)
 - [An invalid row lifted a ledger's cap](invalid-exception-lifts-control.md)
+- [A signed statement lost credits, and an unsigned one deposited debits](labels-against-signs.md)
 - [A debit with a longer label was deposited](longer-debit-label.md)
 - [Imports that could not finish](needless-refusals.md)
 - [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)

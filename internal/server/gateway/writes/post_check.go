@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -18,26 +19,34 @@ func (s *Service) CheckObligations(
 	if err := s.admitBatch(ctx, "obligations", postCount); err != nil {
 		return nil, err
 	}
-	writes := make([]deferredWrite, postCount)
+	response := &pb.WriteBatchResponse{}
+	if request.ResolvesIds {
+		response.ResolvedIds = make([]string, postCount)
+	}
+	writes := make([]deferredWrite, 0, postCount)
 	for index, post := range request.Obligations {
 		var routed routedCommand
-		err := s.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}}, &routed)
-		if err != nil {
+		switch err := s.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}}, &routed); {
+		case err == nil:
+			writes = append(writes, deferredWrite{routedCommand: routed, index: uint64(index), references: getMemberReferences(client, &routed)})
+		case request.ResolvesIds && !err.Retryable && post.Id != "":
+			// Its post gets the same error, and must not hold back the others.
+			response.ResolvedIds[index] = lookalike.UnwrapFormula(post.Id)
+		default:
 			return nil, apierror.AddItemContext(err, "obligations", index)
 		}
-		writes[index] = deferredWrite{routedCommand: routed, references: getMemberReferences(client, &routed)}
 	}
 	// A ledger checks a write against its removals, but not a query. Every ledger stores each removal.
-	if postCount > 0 {
+	if len(writes) > 0 {
 		if err := client.Session.ReadRemovals(writes[0].ledger); err != nil {
 			return nil, err
 		}
 	}
 	checkMember := s.members.PreviewMembers(ctx, listReferences(writes))
-	results := make([]*pb.WriteResult, postCount)
+	results := make([]*pb.WriteResult, len(writes))
 	queries, ledgerResults := make([]pb.PostsQuery, len(s.groups.Ledgers)), make([][]*pb.WriteResult, len(s.groups.Ledgers))
 	for index := range writes {
-		write, result := &writes[index], &pb.WriteResult{Index: uint64(index)}
+		write, result := &writes[index], &pb.WriteResult{Index: writes[index].index}
 		results[index] = result
 		post := write.post.BuildMessage()
 		rejection := apierror.GetFirst(checkMember(write.references[0]), checkMember(write.references[1]))
@@ -45,9 +54,8 @@ func (s *Service) CheckObligations(
 		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
 		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
 	}
-	response := &pb.WriteBatchResponse{Results: results}
-	if request.ResolvesIds {
-		response.Results, response.ResolvedIds = nil, make([]string, postCount)
+	if !request.ResolvesIds {
+		response.Results = results
 	}
 	errors := concurrent.MapItems(s.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 		query := &queries[ledger.Number-1]
