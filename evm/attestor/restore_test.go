@@ -185,6 +185,33 @@ func TestDepositsOfALostIntervalReachTheirSenders(t *testing.T) {
 	f.RequireAudit(t)
 }
 
+func TestAccountOfAMisspeltDepositIsNoMembersAfterAnOutageOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, apitest.SingleProcessGroups...)
+	restore := f.createBackup()
+	f.chain.SendDeposit("alcie", 7)
+	f.runSteps(0, 1)
+	f.chain.FinalizeBlocks()
+	restore()
+	f.startAttestor(0)
+	f.startAttestor(1)
+	f.mineUntil(func() error { return errors.Join(f.checkBalance("alcie", 7), f.checkDrained()) })
+
+	alice := f.NewParticipantClient("alice")
+	request := &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{{Ledger: 1, Id: "debt", Creditor: "alcie", Amount: 1}}}
+	restart := f.KillNodes("coordinator")
+	// This look-up makes the gateway read the accounts' names.
+	require.NoError(t, apitest.GetError(alice.CheckObligations(t.Context(), request)))
+	restart()
+	clustertest.WaitUntil(t, func() error {
+		response, err := alice.CheckObligations(t.Context(), request)
+		if err == nil && response.Results[0].Error.GetCode() != apierror.NotFound {
+			err = fmt.Errorf("result={%v}, expected NOT_FOUND for the creditor", response.Results[0])
+		}
+		return err
+	})
+}
+
 func (f *fixture) checkTotals(orderedTotal, paidTotal int64) error {
 	stated, err := f.Operator.GetBacking(f.t.Context(), &pb.GetBackingRequest{Ledger: 1})
 	if err == nil && (stated.OrderedTotal != orderedTotal || stated.PaidTotal != paidTotal) {

@@ -110,7 +110,7 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, su
 	// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
 	return report, errors.Join(c.listWaitingLegs(ctx, lost), fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds or debts, except one that funds them. `+
 		`Repeat the lost deposits, posts, transfers and payments, and run "cervane cluster complete-legs ledger-%[1]d". `+
-		`Its --abandon leaves the cycles split`, ledger))
+		`If a vault backed the ledger, its attestors repeat the deposits, once it is bound again. The flag --abandon leaves the cycles split`, ledger))
 }
 
 // AbandonLegs lets ledger move money again, although it may lack legs. It needs no other group.

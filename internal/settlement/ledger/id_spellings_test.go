@@ -90,10 +90,11 @@ func (f *fixture) resolveID(post *pb.PostCommand) string {
 // storeDebt gives post one of debtStates.
 func (f *fixture) storeDebt(post *pb.PostCommand, state string) {
 	olga, expected := f.asOperator("olga"), codeSuccess
-	if state == "pending" {
+	switch state {
+	case "pending":
 		olga.expectWrite(buildThreshold(10), codeSuccess)
 		expected = codeApprovalPending
-	} else if state == "deferred" {
+	case "deferred":
 		post.ValueDate = 60_000
 	}
 	olga.expectWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}}, expected)

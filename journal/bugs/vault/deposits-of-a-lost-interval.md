@@ -19,7 +19,13 @@ Any other deposit is credited, one with an invalid name under its sender's addre
 | A total that ends inside a return cannot include it | It finds a withdrawal of 5, but takes one of 10 for the return and a withdrawal of 3. |
 | Return what is left in such accounts at `ledger resume` | The ledger does not know which names the operator has added again, and would empty those members' accounts. |
 
+## The account of a misspelt name
+
+**Found by** an independent test of the vault, by reading, and reproduced on real processes. While shard 1 is down, a gateway takes every account's name for a member's, and it kept them afterwards. It then credited each further deposit for that name.
+It now reads the members again once the registry answers. That costs one such read after each outage with a look-up. `TestAccountOfAMisspeltDepositIsNoMembersAfterAnOutageOfTheRegistry`.
+
 ## Still open
 
 A deposit for an unknown or invalid name stays in its account until an operator withdraws it, if a payout or another incarnation follows it in the lost interval, or its report of 500 events ends before the start.
 It may be a lost member's, and have funded that payout. After an accepted loss this holds for every valid name, whose deposit may have funded a lost leg.
+While shard 1 is down, further deposits for the name of such an account are credited too.

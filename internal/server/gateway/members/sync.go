@@ -53,8 +53,8 @@ func (d *Directory) refreshCache(ctx context.Context, position *memberPosition) 
 		d.Cache.addNames(removalSequence, page.Members...)
 		return nil
 	})
-	// The ledgers keep the accounts of removed members.
-	isStale := removalSequence != position.removalSequence || removalSequence > 0 && d.hasAccountNames.Load()
+	// The ledgers keep the accounts of removed members, and of a vault's misspelt deposits.
+	isStale := removalSequence != position.removalSequence || (removalSequence > 0 || d.isImported.Load()) && d.hasAccountNames.Load()
 	if err != nil || !isStale {
 		return err
 	}
@@ -66,6 +66,7 @@ func (d *Directory) refreshCache(ctx context.Context, position *memberPosition) 
 	})
 	if err != nil {
 		position.removalSequence = 0
+		d.hasAccountNames.Store(true)
 		return err
 	}
 	d.Cache.replaceNames(removalSequence, &current)
