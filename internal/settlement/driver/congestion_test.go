@@ -195,8 +195,8 @@ func TestKnownIssueBurstForAnAgentOfFewLocksSettles(t *testing.T) {
 }
 
 // prepareBurst returns cycleCount funded submissions, each of which bob must lock.
-func prepareBurst(t *testing.T, cycleCount int) (*sim.Cluster, []*pb.CycleSubmission) {
-	cluster := sim.NewCluster(t)
+func prepareBurst(t *testing.T, cycleCount int, settings ...string) (*sim.Cluster, []*pb.CycleSubmission) {
+	cluster := sim.NewCluster(t, settings...)
 	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 2}}
 	cluster.Deposit(int64(cycleCount), hops...)
 	cluster.WithdrawMandate(hops[1])
@@ -236,6 +236,22 @@ func TestAgentWithoutABacklogThatDeclinesGetsNoFurtherAttempt(t *testing.T) {
 		lockAsBob(cluster, batch, len(batch))
 	}
 	cluster.RunFor(300 * time.Millisecond)
+	expectParticipantTimeout(t, cluster, "0")
+}
+
+func TestRefusalAfterTheLastAttemptHasAReason(t *testing.T) {
+	const batchSize, backlogSize = 10, 40
+	cluster, submissions := prepareBurst(t, 10_000, "first_timeout=243s", "lock_timeout=600ms")
+	// bob declines the first cycle, and keeps a backlog of the others.
+	cluster.Submit(submissions[:1+backlogSize]...)
+	for index := 1; !cluster.Shard.GetCycle("0").Status.IsFinal(); index += batchSize {
+		cluster.RunFor(250 * time.Millisecond)
+		lockAsBob(cluster, submissions[max(index-backlogSize, 1):index+backlogSize], batchSize)
+		cluster.Submit(submissions[index+backlogSize:][:batchSize]...)
+	}
+	if count := len(cluster.Shard.GetCycle("0").SupersededCycleIds); count != coordinator.AttemptsPerCycle-1 {
+		t.Fatalf("superseded_count=%d, expected %d", count, coordinator.AttemptsPerCycle-1)
+	}
 	expectParticipantTimeout(t, cluster, "0")
 }
 

@@ -15,6 +15,9 @@ const (
 // moderate contention, and more under heavy; see journal/decisions/reservation-order.md.
 const maxOptimisticAttempts = 3
 
+// silentPayerSupersession has a reason, because the shard aborts the cycle instead after its last attempt.
+var silentPayerSupersession = proposal{kind: proposalSupersede, reason: pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT}
+
 // isOptimistic reports whether the current attempt locks each leg as it reserves
 // it, and all of them at once. It needs no order, because it never waits while
 // it holds anything (S1): at most it waits first for the leg that failed the
@@ -58,7 +61,7 @@ func (d *Driver) advanceUndecided(c *cycle) {
 	case !d.enterLockWindows(c):
 	case c.isOptimistic() && c.awaitsPayer != 0:
 		// A silent payer must not tie up the escrows that this attempt has locked.
-		d.proposeDecision(c, proposal{kind: proposalSupersede})
+		d.proposeDecision(c, silentPayerSupersession)
 	case c.selectLegs(pb.LegReserved, pb.LegLocked) == allLegs:
 		d.lockLegs(c)
 	case !c.isOptimistic():
@@ -166,7 +169,7 @@ func (d *Driver) lockLegs(c *cycle) {
 		d.pollLegs(c, awaited)
 	case c.awaitsOnlyBusyAgents():
 		// The other payers get their funds back on time, and the cycle queues again.
-		d.proposeDecision(c, proposal{kind: proposalSupersede})
+		d.proposeDecision(c, silentPayerSupersession)
 	default:
 		d.proposeDecision(c, proposal{
 			kind:         proposalAbort,
