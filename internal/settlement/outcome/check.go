@@ -108,7 +108,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 			hasFailed = result.GetCycles() == nil
 		}
 		cycles, digests := result.GetCycles(), result.GetSubmissionDigests()
-		t.adoptAwaitedRefunds(ctx, round, chunk, cycles)
+		t.adoptAwaitedOutcomes(ctx, round, chunk, cycles)
 		var unknown []*waiter
 		for index, pending := range chunk {
 			if index < min(len(digests), len(cycles)) && pending.isRivalOnShard(digests[index], cycles[index]) {

@@ -12,7 +12,7 @@ import (
 
 // recordOutcomes precedes the answers to derivations that no shard is known to have logged.
 func (r *Resolver) recordOutcomes(ctx context.Context, round *ledgerRound, derivations ...*derivation) {
-	r.recordSettlements(ctx, derivations...)
+	r.recordSettlements(ctx, round, derivations)
 	r.recordRefunds(ctx, round, derivations)
 	r.copyRefusals(ctx, round, derivations)
 }
@@ -20,6 +20,13 @@ func (r *Resolver) recordOutcomes(ctx context.Context, round *ledgerRound, deriv
 // adoptRecordedOutcomes gives each of cycles that is in flight the outcome that recordOutcomes has left on a ledger of
 // round. Each belongs to the derivation at its index, and may be nil.
 func (r *Resolver) adoptRecordedOutcomes(ctx context.Context, round *ledgerRound, cycles []*pb.Cycle, derivations ...*derivation) {
+	var unread []*pb.Cycle
+	for index, cycle := range cycles {
+		if len(listSilentLedgers(listLedgers(cycle), derivations[index].views)) > 0 {
+			unread = append(unread, cycle)
+		}
+	}
+	r.adoptCopiedSettlements(ctx, round, unread)
 	r.adoptRecordedRefunds(ctx, round, cycles...)
 	r.adoptCopiedRefusals(ctx, round, cycles, derivations)
 }
@@ -98,9 +105,9 @@ func (r *Resolver) adoptRecordedRefunds(ctx context.Context, round *ledgerRound,
 	}
 }
 
-// adoptAwaitedRefunds is adoptRecordedRefunds for cycles, the shard's answer about waiters. It removes the ledgers that
-// they await from round.
-func (t *Tracker) adoptAwaitedRefunds(ctx context.Context, round *ledgerRound, waiters []*waiter, cycles []*pb.Cycle) {
+// adoptAwaitedOutcomes adopts the recorded settlements and refunds of cycles, the shard's answer about waiters. It removes
+// the ledgers that they await from round.
+func (t *Tracker) adoptAwaitedOutcomes(ctx context.Context, round *ledgerRound, waiters []*waiter, cycles []*pb.Cycle) {
 	var inDoubt []*pb.Cycle
 	for index, cycle := range cycles {
 		if len(cycle.AwaitedLedgers) > 0 && t.getBinding(waiters[index]) == bindingAccepted {
@@ -112,5 +119,6 @@ func (t *Tracker) adoptAwaitedRefunds(ctx context.Context, round *ledgerRound, w
 			round.removeLedger(ledger)
 		}
 	}
+	t.adoptCopiedSettlements(ctx, round, inDoubt)
 	t.adoptRecordedRefunds(ctx, round, inDoubt...)
 }

@@ -12,7 +12,11 @@ import (
 )
 
 // The ledgers prove SETTLED only all together. So a gateway that reports it ahead of the shard first records it on each
-// of them, and any one then gives the same outcome (S6).
+// of them, and any one then gives the same outcome (S6). Every other reachable ledger gets a copy, which has no legs and so
+// serves only together with the shard's record of the cycle.
+
+// settlementCopyPrefix and a cycle ID are the ID of the pb.RefundRecord that stands for such a copy. It is stored.
+const settlementCopyPrefix = "settled/"
 
 // listSettledDigests returns pb.SettlementRecord.digests for a derivation with a SETTLED cycle.
 func (d *derivation) listSettledDigests() []uint64 {
@@ -61,17 +65,60 @@ func (d *derivation) listUnrecordedLedgers() []uint32 {
 }
 
 // recordSettlements precedes the answers to derivations. It makes one attempt, like the copy of a refusal.
-func (r *Resolver) recordSettlements(ctx context.Context, derivations ...*derivation) {
-	settlements := map[uint32][]*pb.SettlementRecord{}
+func (r *Resolver) recordSettlements(ctx context.Context, round *ledgerRound, derivations []*derivation) {
+	type record struct {
+		settlement *pb.SettlementRecord
+		copied     *pb.RefundRecord
+	}
+	records := map[uint32][]record{}
 	for _, derived := range derivations {
-		for _, ledger := range derived.listUnrecordedLedgers() {
-			settlements[ledger] = append(settlements[ledger],
-				&pb.SettlementRecord{SubmissionId: derived.submissionID, Digests: derived.listSettledDigests()})
+		unrecorded := derived.listUnrecordedLedgers()
+		if len(unrecorded) == 0 {
+			continue
+		}
+		settlement := &pb.SettlementRecord{SubmissionId: derived.submissionID, Digests: derived.listSettledDigests()}
+		for _, ledger := range unrecorded {
+			records[ledger] = append(records[ledger], record{settlement: settlement})
+		}
+		copied := &pb.RefundRecord{CycleId: settlementCopyPrefix + derived.cycle.CycleId, FinishedAtMs: derived.cycle.FinishedAtMs}
+		ownLedgers := listLedgers(derived.cycle)
+		for _, ledger := range round.listLedgers() {
+			if !slices.Contains(ownLedgers, ledger) {
+				records[ledger] = append(records[ledger], record{copied: copied})
+			}
 		}
 	}
-	sendAnswerLog(ctx, r, settlements, func(records []*pb.SettlementRecord) *pb.RecordAnswersCommand {
-		return &pb.RecordAnswersCommand{Settlements: records}
+	sendAnswerLog(ctx, r, records, func(chunk []record) *pb.RecordAnswersCommand {
+		command := &pb.RecordAnswersCommand{}
+		for _, next := range chunk {
+			if next.settlement != nil {
+				command.Settlements = append(command.Settlements, next.settlement)
+			} else {
+				command.Refunds = append(command.Refunds, next.copied)
+			}
+		}
+		return command
 	})
+}
+
+// adoptCopiedSettlements makes each of cycles SETTLED that is in flight, has every leg, and has a copy on a ledger of round.
+func (r *Resolver) adoptCopiedSettlements(ctx context.Context, round *ledgerRound, cycles []*pb.Cycle) {
+	cycles = slices.DeleteFunc(slices.Clone(cycles), func(cycle *pb.Cycle) bool {
+		return !isInFlight(cycle) || cycle.CycleId == "" || slices.ContainsFunc(cycle.Legs, swap.IsUnknownLeg)
+	})
+	ids := make([]string, len(cycles))
+	for index, cycle := range cycles {
+		ids[index] = settlementCopyPrefix + cycle.CycleId
+	}
+	copies := r.readRefunds(ctx, round, ids)
+	for index, cycle := range cycles {
+		for _, ledger := range r.ledgers {
+			if copied := copies[ledger][ids[index]]; copied != nil {
+				adoptOutcome(cycle, &pb.Cycle{Status: statusSettled, FinishedAtMs: copied.FinishedAtMs})
+				completeLegStatuses(cycle)
+			}
+		}
+	}
 }
 
 // applyRecordedSettlement makes cycle, which is derived from views and may be nil, SETTLED if a view has that record,

@@ -63,6 +63,32 @@ func TestReportedSettlementSurvivesALedgersOutage(t *testing.T) {
 	}
 }
 
+func TestUnloggedSettlementIsReadWithoutItsLedgers(t *testing.T) {
+	for name, isLookUp := range map[string]bool{"look-up": true, "submission": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sim.NewCluster(t)
+			submission, g := postCycleOnLedger2(cluster), newIsolatedGateway(t, cluster)
+			cluster.Submit(submission)
+			cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, time.Second)
+			cluster.Shard.Kill()
+			if isLookUp {
+				requireStatus(t, g.lookUpCycle("cycle"), settled)
+			} else {
+				requireStatus(t, g.waitForAnswer(g.startSubmissions(submission)).Cycle, settled)
+			}
+			g = restartShardWithoutLedger2(t, cluster)
+			if logged := cluster.Shard.GetCycle("cycle"); logged.Status.IsFinal() {
+				t.Fatalf("the shard has cycle={%v}, expected no outcome", logged)
+			}
+			requireStatus(t, g.lookUpCycle("cycle"), settled)
+			requireStatus(t, g.resolver.CompleteList(t.Context(), 1, listCycles(cluster, &pb.InFlightCyclesQuery{}))[0], settled)
+			requireStatus(t, g.waitForAnswer(g.startSubmissions(submission)).Cycle, settled)
+			cluster.GetLedger(2).IsDown = false
+			cluster.RequireOutcome("cycle", 20*time.Second, settled)
+		})
+	}
+}
+
 func TestRecordedSettlementAnswersNoOtherContent(t *testing.T) {
 	for unreachable := uint32(1); unreachable <= 2; unreachable++ {
 		cluster, submission := settleWithoutShard(t)
@@ -107,8 +133,8 @@ func TestChunksOfACheckShareTheirSettlementRecords(t *testing.T) {
 	}
 	received := g.startSubmissions(submissions...)
 	g.waitForAnswer(received)
-	if len(received.results) != len(submissions) || writeCount != 2 {
-		t.Errorf("result_count=%d and write_count=%d, expected %d and 2", len(received.results), writeCount, len(submissions))
+	if len(received.results) != len(submissions) || writeCount != cluster.Settings.LedgerCount {
+		t.Errorf("result_count=%d and write_count=%d, expected %d and one for each ledger", len(received.results), writeCount, len(submissions))
 	}
 }
 

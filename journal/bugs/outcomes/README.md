@@ -10,11 +10,13 @@
 - [A cycle was REFUNDED, and then REFUSED](early-lock-report.md)
 - [A list of cycles never ended while cycles finished](endless-cycle-list.md)
 - [A found cycle had no outcome while its shard was down](found-cycle-without-outcome.md) (known issue)
+- [A derived settlement read as IN_DOUBT after its shard's return](in-doubt-after-derived-settlement.md)
 - [A refunded cycle reads as IN_DOUBT](in-doubt-after-refunded.md) (known issue)
 - [A settled cycle read as IN_DOUBT](in-doubt-after-settled.md) (known issue)
 - [A submission was answered IN_DOUBT, and was later NOT_FOUND](in-doubt-becomes-not-found.md)
 - [A repetition after a shard's loss split a cycle, or was refused despite its claims](inquiry-after-shard-loss.md)
 - [A refund by an inquiry loses the lock reports](inquiry-drops-lock-reports.md)
+- [A refusal after the last attempt had no reason](last-attempt-without-reason.md)
 - [A ledger's outage was reported as the coordinator's](late-cancellation-reason.md)
 - [A submission ID older than `id_retention` does not count as new](late-marker-outlives-id.md)
 - [A leg waited under a refusal marker, and its ledger panicked at every start](leg-queued-under-marker.md)
