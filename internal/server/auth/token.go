@@ -58,7 +58,7 @@ type Claims struct {
 	// AncestorIDs names the token that issued this one through a gateway, after that token's own ancestors.
 	// A revocation of any of them covers this token.
 	AncestorIDs []string `json:"-"`
-	// Epoch is that of a participant at the token's issue. Each revocation of all its tokens begins the next epoch.
+	// Epoch is that of a participant at the token's issue. Each revocation of all its tokens begins a higher epoch.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 

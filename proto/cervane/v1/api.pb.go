@@ -4217,7 +4217,7 @@ type Identity struct {
 	ExpiresAtMs int64  `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// The latest expiry that RenewToken can give, or 0.
 	RenewableUntilMs int64 `protobuf:"varint,5,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
-	// A participant's token is valid only in this epoch of its member. Each revocation of the member begins the next one.
+	// A participant's token is valid until its member begins a higher epoch, which each revocation of the member does.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Those of "read", "post", "funds" and "admin" that the token has.
 	Permissions []string `protobuf:"bytes,7,rep,name=permissions,proto3" json:"permissions,omitempty"`

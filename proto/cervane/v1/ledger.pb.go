@@ -2691,6 +2691,7 @@ func (x *ConflictRecord) GetDigest() uint64 {
 }
 
 // RefundRecord names a cycle that a gateway has derived as REFUNDED. Any ledger may hold it, and only reads use it.
+// With the prefix "settled/" in cycle_id, it names one that is SETTLED instead.
 type RefundRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CycleId       string                 `protobuf:"bytes,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`

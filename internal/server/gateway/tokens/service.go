@@ -2,7 +2,7 @@
 //
 // The ledgers store the revocations. Each gateway keeps their union in a revocationSet, and copies each entry to the
 // ledgers that lack it. A token is revoked by its ID, or with all tokens of its member: a participant's token is valid
-// only in the epoch of its issue, and a member's revocation begins the next epoch. Issues and revocations read and
+// until its member begins a higher epoch, which the member's revocation does. Issues and revocations read and
 // write a quorum of the ledgers, so a confirmed revocation covers every earlier token without any clock.
 // It is confirmed only when it acts on every gateway. See journal/decisions/token-epochs.md.
 package tokens
