@@ -66,7 +66,7 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 	calls.Wait()
 	decisions = slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" })
 	// An earlier call may have been interrupted after its decision.
-	return decisions, errors.Join(append(groupErrors, a.RestoreStoredSettings(ctx))...)
+	return decisions, errors.Join(append(groupErrors, a.restoreStoredSettings(ctx))...)
 }
 
 // isAtPreviousVersion reports whether the newest version that any running replica has applied is that of the previous release.

@@ -111,8 +111,8 @@ func (a *Access) readLargestSettings(ctx context.Context, stored config.Settings
 	return stored, nil
 }
 
-// RestoreStoredSettings gives the latest revision to each serving group that has lost it.
-func (a *Access) RestoreStoredSettings(ctx context.Context) error {
+// restoreStoredSettings gives the latest revision to each serving group that has lost it.
+func (a *Access) restoreStoredSettings(ctx context.Context) error {
 	groups := a.Config.Settings.ListGroups()
 	storedByGroup := concurrent.MapItems(groups, func(id config.NodeID) *pb.GroupSettings {
 		group := a.NewGroupClient(id.Role, id.Group)

@@ -145,7 +145,7 @@ func TestRestoreKeepsTheLaterCopiesAndCompletesTheLegsOfAnEarlierOne(t *testing.
 }
 
 // A restore onto separate machines starts such a ledger, whose loss no "accept-loss" has followed.
-func TestCompletionRestoresTheSettingsThatALedgerHasLost(t *testing.T) {
+func TestBootstrapRestoresTheSettingsThatALedgerHasLost(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	require.NoError(t, f.WaitUntilAttached(t.Context()))
@@ -165,7 +165,7 @@ func TestCompletionRestoresTheSettingsThatALedgerHasLost(t *testing.T) {
 		_, err := group.AcceptDataLoss(t.Context())
 		return err
 	})
-	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-1"))
+	require.NoError(t, f.runCommand("cluster", "bootstrap", "--timeout", clustertest.WaitTimeout.String()))
 	if stored, err := changed.GetStoredSettings(t.Context()); err != nil || stored.FirstTimeout != 6*time.Second {
 		t.Errorf("ledger 1 has first_timeout=%s and err=%v, expected 6s", stored.FirstTimeout, err)
 	}

@@ -58,10 +58,6 @@ func (c *completer) prepareTarget(ctx context.Context) error {
 	if err := c.readLossInterval(ctx); err != nil {
 		return err
 	}
-	// After a restore, a group's copy may precede a change of the settings.
-	if err := c.access.RestoreStoredSettings(ctx); err != nil {
-		return err
-	}
 	// An earlier version completes fewer legs, which listWaitingLegs then reports.
 	_ = c.access.RestoreGroupVersion(ctx, config.NodeID{Role: config.RoleLedger, Group: c.target.Number})
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

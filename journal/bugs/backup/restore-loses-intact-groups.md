@@ -14,7 +14,7 @@
 | **Give each group its latest copy, and start it in a new loss epoch** | Chosen. The [completion of lost legs](../../decisions/completion-of-lost-legs.md) then applies unchanged, and no ledger resumes before it |
 
 **Fix.** The restore stores the epoch's first term in each replica, and no replicated rule changes. It does so only if the last copy has no consistent state, and some group has later entries.
-`complete-legs` gives the present settings to a group whose copy lacks them, as `accept-loss` does (`TestCompletionRestoresTheSettingsThatALedgerHasLost`).
+`cluster bootstrap` gives the present settings to a group whose copy lacks them (`TestBootstrapRestoresTheSettingsThatALedgerHasLost`). A first attempt did that in `complete-legs`, but such a group is not ready, so the bootstrap never ended.
 
 **Cost.** Such a restore needs `complete-legs` for every ledger, and the earlier groups' lost writes before it resumes. Its audit reports an accepted loss. `--time` gives the consistent state as before.
 With 3 ledgers on three loopback hosts, and a ledger and the shard 13 s behind, two rounds of `complete-legs` took 2 s and completed 293 legs. No cycle was split, and three closed days verified.
