@@ -25,3 +25,6 @@ With 3 ledgers on three loopback hosts, and a ledger and the shard 13 s behind, 
 
 The completion finds a lost leg in the other groups' history. So the restore takes the consistent state if that history may have expired (`TestKnownIssueRestoreKeepsTheWritesBeyondTheHistoryRetention`), or if an added group has no copy.
 It needs that state before version 8 too, where a restored ledger takes no deposit for a waiting leg.
+
+An independent test of the fix showed that it shares a [limit of the completion](../../decisions/completion-of-lost-legs.md). A cycle with legs only on the earlier ledgers is undone, but the shard's later copy still answers `SETTLED`: 11 of 194 cycles after a detachment of 8 s.
+No group has its secret. Restoring the shards to the consistent state would remove that answer, but every other lost leg would then have to be inferred. The former restore undid these cycles and all later ones.
