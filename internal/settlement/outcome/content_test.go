@@ -302,6 +302,22 @@ func TestReuseOfALoggedRefusalIsAConflict(t *testing.T) {
 	}
 }
 
+func TestConflictStaysAConflictOnEachLedgerWithItsMarker(t *testing.T) {
+	t.Parallel()
+	cluster, _ := prepareRefusal(t)
+	g, reuse := newGateway(t, cluster), preparePair(cluster, "cycle", 3, 4)
+	g.runFor(2 * time.Second)
+	// Only ledger 3 gets the record of the conflict. The repetition without the shard then marks every ledger.
+	g.unreachableLedgers = []uint32{4}
+	g.requireAnswer(reuse, answerConflict)
+	newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
+	for _, unreachable := range [][]uint32{{3, 4}, {1, 2, 3}} {
+		g.unreachableLedgers = unreachable
+		g.requireAnswer(reuse, answerConflict)
+		newIsolatedGateway(t, cluster, unreachable...).requireAnswer(reuse, answerConflict)
+	}
+}
+
 // The shard binds the ID to the reuse, and a marker of the original refuses that.
 func TestReuseThatOvertakesARefusalIsRefusedToo(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,10 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 	abandon, ledgers := d.planMarkers()
 	for _, ledger := range ledgers {
 		if view, hasAnswered := d.views[ledger]; hasAnswered && d.needsMarker(view.Record) {
+			// A marker alone would read as REFUSED, and a ledger takes the record only before it.
+			if d.hasConflictRecord && !d.isUsed && !view.Record.GetHasConflict() {
+				commands[ledger] = append(commands[ledger], d.buildConflictCommand())
+			}
 			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
 			commands[ledger], hasAdded = append(commands[ledger], command), true
 		}
@@ -28,12 +32,15 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 
 // addConflictCommands adds a pb.ConflictRecord for each reachable ledger of the content, and reports whether there is one.
 func (d *derivation) addConflictCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
-	record := &pb.RecordAnswersCommand{Conflicts: []*pb.ConflictRecord{{SubmissionId: d.submissionID, Digest: d.digest}}}
 	for ledger := range selectViews(d.views, d.ledgers) {
-		command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_RecordAnswers{RecordAnswers: record}}
-		commands[ledger], hasAdded = append(commands[ledger], command), true
+		commands[ledger], hasAdded = append(commands[ledger], d.buildConflictCommand()), true
 	}
 	return hasAdded
+}
+
+func (d *derivation) buildConflictCommand() *pb.LedgerCommand {
+	record := &pb.RecordAnswersCommand{Conflicts: []*pb.ConflictRecord{{SubmissionId: d.submissionID, Digest: d.digest}}}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RecordAnswers{RecordAnswers: record}}
 }
 
 // planMarkers returns the next marker of the derivation, and the ledgers that should have it.

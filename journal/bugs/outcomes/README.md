@@ -21,6 +21,7 @@
 - [A submission ID older than `id_retention` does not count as new](late-marker-outlives-id.md)
 - [A leg waited under a refusal marker, and its ledger panicked at every start](leg-queued-under-marker.md)
 - [A list showed PENDING after SETTLED, and a cycle ID was unknown without the shard](list-contradicts-lookup.md)
+- [A conflict read as REFUSED from a copied marker](marker-without-its-conflict.md)
 - [An explanation denied a cycle during an outage](no-cycle-in-outage.md)
 - [Without its shard, one submission ID got two outcomes or two reasons](one-id-two-verdicts.md) (known issue)
 - [Escrows were held past their bound](overdue-escrow.md) (known issue)
