@@ -190,8 +190,8 @@ func (l *Ledger) applyChainEvents(command *pb.AttestCommand) {
 			event = proto.CloneOf(event)
 			event.Participant = event.Address
 		}
-		// After an accepted loss, the deposit may also have funded a lost leg.
-		returnsUnknownName := isCurrent || hasNewRule && isUnpaid && !l.awaitsCompletion
+		// The attestors run through an accepted loss, so no operator can first add a lost member whose deposit has funded a payment.
+		returnsUnknownName := isCurrent || hasNewRule && isUnpaid && !l.hasAcceptedLoss()
 		l.applyChainEvent(event, returnsUnknownName && slices.Contains(command.UnknownNames, event.Participant))
 	}
 }

@@ -509,6 +509,18 @@ func TestUnknownNamesDepositThatNoPayoutFollowsIsReturnedAfterARestore(t *testin
 	}
 }
 
+func TestLostMembersDepositIsCreditedAfterTheCompletionOfAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.asOperator("olga").bindVault("vault", codeSuccess)
+	f.startIncarnation()
+	f.applyLossEntry(lossEntries["accepted loss"])
+	f.requireAccepted(finishCompletion)
+	f.restartLedger()
+	f.applyChainEvents(&pb.ChainEvent{Participant: unknownName, Deposit: 7}, &pb.ChainEvent{IncarnationId: f.readBacking(0).Backing.IncarnationId})
+	f.expectFunds(unknownName, 7, 0, 0)
+}
+
 // The deposit may be a lost member's, and have funded the payout or a lost leg.
 func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
 	t.Parallel()

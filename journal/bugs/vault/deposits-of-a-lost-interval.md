@@ -27,5 +27,7 @@ It now reads the members again once the registry answers. That costs one such re
 ## Still open
 
 A deposit for an unknown or invalid name stays in its account until an operator withdraws it, if a payout or another incarnation follows it in the lost interval, or its report of 500 events ends before the start.
-It may be a lost member's, and have funded that payout. After an accepted loss this holds for every valid name, whose deposit may have funded a lost leg.
+It may be a lost member's, and have funded that payout. On a ledger that has ever had an accepted loss, this holds for every valid name, because the attestors run on before an operator can add a lost member.
+The first fix tested only whether the ledger still awaited its legs, which mostly ends before the chain's finality. An independent test then had a lost member's spent deposit returned
+(`TestLostMembersDepositIsCreditedAfterTheCompletionOfAnAcceptedLoss`).
 While shard 1 is down, further deposits for the name of such an account are credited too.
