@@ -210,7 +210,7 @@ func (j *importJob) hasOtherPadding(row *dayfile.Obligation) bool {
 }
 
 // hasLostDigits reports whether the resolution has given row the ID of an equal debt that is no spelling of its own.
-// Its post is then a duplicate, which the import lists as an error.
+// The import lists it as an error and must not send it, because that debt may only await an approval.
 func (j *importJob) hasLostDigits(row *dayfile.Obligation) bool {
 	return !lookalike.IsSameID(j.getWrittenID(row), row.ID)
 }

@@ -278,9 +278,20 @@ func (j *importJob) postRound(
 ) (unanswered []*dayfile.Obligation, err error) {
 	// The handlers add to j.attempts while the rows are sent.
 	attempts := maps.Clone(j.attempts)
+	// They also write j.summary until the writer has closed.
+	var shortenedRows []*dayfile.Obligation
+	defer func() {
+		for _, row := range shortenedRows {
+			j.addLostDigits(row)
+		}
+	}()
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
 	err = j.resolution.visitRows(rows, func(row *dayfile.Obligation) error {
+		if j.hasLostDigits(row) {
+			shortenedRows = append(shortenedRows, row)
+			return nil
+		}
 		write := j.buildWrite(row)
 		if attempt := attempts[row.Row]; attempt != nil {
 			write.Kind = &pb.Write_Post{Post: attempt}
@@ -306,8 +317,6 @@ func (j *importJob) postRound(
 				if result.Error.Code != pb.ErrorCode_ERROR_CODE_RATE_LIMITED {
 					return
 				}
-			case j.hasLostDigits(row):
-				j.addLostDigits(row)
 			case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:
 				j.summary.PendingApprovalCount++
 			case !client.IsVerdict(result.Error):

@@ -152,6 +152,7 @@ func TestQueryFindsTheEqualDebtOfAnIDThatHasLostDigits(t *testing.T) {
 	t.Parallel()
 	for original, saved := range map[string]string{
 		"2027.10": "2027.1", "03,2020": "3,202", "2027011012345678": "2027011012345670", "20270110123456799": "20270110123456700",
+		"2027011012345675": "2027011012345680", "20270110123456750": "20270110123456800",
 	} {
 		for _, state := range debtStates {
 			f, first := newFundedFixture(t), newDebtToBob(original, 50)

@@ -1,6 +1,10 @@
 package lookalike
 
-import "strings"
+import (
+	"math"
+	"strconv"
+	"strings"
+)
 
 // A spreadsheet can also drop digits that distinguish IDs: 2027.1 and 2027.10 may be two invoices. So an ID is never the same
 // as its original, and an import refuses it only if the original's debt has equal fields. See journal/decisions/id-spellings.md.
@@ -8,7 +12,7 @@ import "strings"
 const (
 	// SpreadsheetDigits is how many significant digits of a number a spreadsheet keeps. It replaces the others with zeros.
 	SpreadsheetDigits = 15
-	// These limits give an ID fewer than 100 originals, each of which costs its ledger a look-up.
+	// These limits give an ID fewer than 150 originals, each of which costs its ledger a look-up.
 	maxLostDigits, maxLostZeros = 2, 12
 )
 
@@ -27,16 +31,13 @@ func ListOriginals(id string) (originals []string) {
 	if lostCount < 1 || lostCount > maxLostDigits || !isNumber(id) || id[0] == '0' || id[SpreadsheetDigits:] != zeros[:lostCount] {
 		return nil
 	}
-	originals = []string{id[:SpreadsheetDigits]}
-	for range lostCount {
-		var longer []string
-		for _, prefix := range originals {
-			for _, digit := range "0123456789" {
-				longer = append(longer, prefix+string(digit))
-			}
+	// The number has at most 17 digits. Some spreadsheets truncate it, and others round it to the nearest.
+	number, _ := strconv.Atoi(id)
+	step := int(math.Pow10(lostCount))
+	for candidate := number - step/2; candidate < number+step; candidate++ {
+		if original := strconv.Itoa(candidate); candidate != number && len(original) == len(id) {
+			originals = append(originals, original)
 		}
-		originals = longer
 	}
-	// The first is id.
-	return originals[1:]
+	return originals
 }
