@@ -45,7 +45,10 @@ func (l *Ledger) checkResumable() *pb.LedgerResult {
 
 // beginCompletion follows each accepted loss, after which an earlier list of waiting legs is incomplete.
 func (l *Ledger) beginCompletion() {
-	l.awaitsCompletion, l.waitingLegs = true, waitingLegs{deferredCancellations: l.waitingLegs.deferredCancellations, deferredPayments: l.waitingLegs.deferredPayments}
+	earlier := l.waitingLegs
+	l.awaitsCompletion, l.waitingLegs = true, waitingLegs{
+		deferredCancellations: earlier.deferredCancellations, deferredHolds: earlier.deferredHolds, deferredPayments: earlier.deferredPayments,
+	}
 }
 
 func (l *Ledger) endCompletion() {

@@ -469,6 +469,19 @@ func TestReleaseDoesNotOvertakeItsDeferredHold(t *testing.T) {
 	}
 }
 
+func TestHoldAndReleaseKeepADeferredCancellation(t *testing.T) {
+	t.Parallel()
+	f := newFundedFixture(t)
+	f.acceptLoss(firstTimeoutMS)
+	f.expectCode(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "x"}, codePaymentsSuspended)
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "hold", Party: "alice", Debtor: "alice", Id: "x", Held: true})
+	f.requireAccepted(&pb.HoldObligationCommand{RequestId: "release", Party: "alice", Debtor: "alice", Id: "x"})
+	f.requireAccepted(finishCompletion)
+	if debt := f.getObligation("alice", "x"); !debt.HeldByDebtor {
+		t.Errorf("obligation={%v}, expected a held one", debt)
+	}
+}
+
 func TestKnownIssueConfirmationDoesNotOvertakeADeferredHold(t *testing.T) {
 	t.Parallel()
 	f := newConsentedFixture(t)

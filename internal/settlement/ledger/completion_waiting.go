@@ -26,8 +26,8 @@ type waitingLegs struct {
 	outgoing, incoming map[string]int64
 	// isListed is false until the operator's search has listed every waiting leg.
 	isListed bool
-	// deferredCancellations and deferredPayments have the debts of such refused writes, for holdCancelledDebts.
-	deferredCancellations, deferredPayments debtSet
+	// deferredCancellations, deferredHolds and deferredPayments have the debts of such refused writes, for holdCancelledDebts.
+	deferredCancellations, deferredHolds, deferredPayments debtSet
 }
 
 type debtKey struct{ debtor, id string }
@@ -55,10 +55,15 @@ func (s debtSet) listKeys() (keys []*pb.ObligationKey) {
 // checkCancellationAwaited returns a retryable rejection. A cancellation is final, and would overtake a waiting payment
 // of its debt, or a leg whose parties are still unknown.
 func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
+	return l.deferDebtChange(&l.waitingLegs.deferredCancellations, debtor, id)
+}
+
+// deferDebtChange returns nil unless the ledger awaits its completion. It then adds the debt to deferred.
+func (l *Ledger) deferDebtChange(deferred *debtSet, debtor, id string) *pb.LedgerResult {
 	if !l.awaitsCompletion || l.version < machine.VersionWaitingLegs {
 		return nil
 	}
-	l.waitingLegs.deferredCancellations.addDebt(debtor, id)
+	deferred.addDebt(debtor, id)
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d has lost data, and cancels no debt and holds no confirmed one until an operator has completed its lost legs", l.config.ID)
 }
@@ -66,7 +71,7 @@ func (l *Ledger) checkCancellationAwaited(debtor, id string) *pb.LedgerResult {
 // orderAfterDeferredHold takes a debtor's hold or release that would apply to parts. A hold replaces the deferred one. A
 // release that would precede it gets a retryable rejection, unless it lifts a hold, which a waiting leg may need.
 func (l *Ledger) orderAfterDeferredHold(command *pb.HoldObligationCommand, parts []debts.Ref) *pb.LedgerResult {
-	deferred, key := &l.waitingLegs.deferredCancellations, debtKey{command.Debtor, command.Id}
+	deferred, key := &l.waitingLegs.deferredHolds, debtKey{command.Debtor, command.Id}
 	switch isHeld := func(part debts.Ref) bool { return part.GetRecord().HasFlag(debts.FlagHeldByDebtor) }; {
 	case !(*deferred)[key]:
 	case command.Held:
@@ -75,7 +80,7 @@ func (l *Ledger) orderAfterDeferredHold(command *pb.HoldObligationCommand, parts
 		}
 	case !slices.ContainsFunc(parts, isHeld):
 		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-			"ledger=%d has lost data, and has deferred a hold or cancellation of id=%q, which this release must follow", l.config.ID, command.Id)
+			"ledger=%d has lost data, and has deferred a hold of id=%q, which this release must follow", l.config.ID, command.Id)
 	}
 	return nil
 }
@@ -91,7 +96,7 @@ func (l *Ledger) recordDeferredPayment(command *pb.PayObligationCommand, result 
 
 // holdCancelledDebts ends a completion. Otherwise a cycle or a close could pay a debt before its cancellation is repeated.
 func (l *Ledger) holdCancelledDebts() {
-	for _, key := range l.waitingLegs.deferredCancellations.listKeys() {
+	for _, key := range slices.Concat(l.waitingLegs.deferredCancellations.listKeys(), l.waitingLegs.deferredHolds.listKeys()) {
 		for _, part := range l.listChangeableParts(key.Debtor, key.Id) {
 			// A confirmed debt's cancellation can succeed only after its payment, and with the creditor's consent to a write-off.
 			awaitsPayment := l.waitingLegs.deferredPayments[debtKey{key.Debtor, key.Id}] && getConfirmation(part).GetMinAmount() < part.GetRecord().GetAmount()
@@ -112,6 +117,9 @@ func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 	for _, key := range list.GetDeferredCancellations() {
 		w.deferredCancellations.addDebt(key.Debtor, key.Id)
 	}
+	for _, key := range list.GetDeferredHolds() {
+		w.deferredHolds.addDebt(key.Debtor, key.Id)
+	}
 	for _, key := range list.GetDeferredPayments() {
 		w.deferredPayments.addDebt(key.Debtor, key.Id)
 	}
@@ -131,11 +139,12 @@ func (w *waitingLegs) addPairs(list *pb.WaitingLegs) {
 
 // buildMessage returns the argument of addPairs that rebuilds w.
 func (w *waitingLegs) buildMessage() *pb.WaitingLegs {
-	if w.cash == nil && !w.isListed && w.deferredCancellations == nil && w.deferredPayments == nil {
+	if w.cash == nil && !w.isListed && w.deferredCancellations == nil && w.deferredHolds == nil && w.deferredPayments == nil {
 		return nil
 	}
 	list := &pb.WaitingLegs{
 		IsFirst: true, IsLast: w.isListed, DeferredCancellations: w.deferredCancellations.listKeys(), DeferredPayments: w.deferredPayments.listKeys(),
+		DeferredHolds: w.deferredHolds.listKeys(),
 	}
 	for pair, cash := range w.cash {
 		list.Pairs = append(list.Pairs, &pb.WaitingLegs_Pair{Payer: pair.payer, Payee: pair.payee, Cash: cash})

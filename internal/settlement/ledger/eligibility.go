@@ -39,7 +39,7 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 		if change.SetFlags == debts.FlagHeldByDebtor && !part.GetRecord().HasFlag(flag) {
 			if rejection := l.checkDebtorHold(part); rejection != nil {
 				// A deferred payment may yet pay the confirmed part.
-				return cmp.Or(l.checkCancellationAwaited(command.Debtor, command.Id), rejection)
+				return cmp.Or(l.deferDebtChange(&l.waitingLegs.deferredHolds, command.Debtor, command.Id), rejection)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ The same test then showed a debtor's hold of such a debt with a stored `CONFIRME
 and every refused payment is recorded (`TestHoldOfAConfirmedDebtAwaitsAPaymentThatPrecedesTheListOfLegs`).
 
 A further test showed that this had made a release overtake its deferred hold, so the debt stayed held. A release that lifts no hold now waits too, at the cost of one look-up. Deferring every release was rejected, because a waiting leg may need one.
-`TestReleaseDoesNotOvertakeItsDeferredHold`.
+`TestReleaseDoesNotOvertakeItsDeferredHold`. At first, deferred holds and cancellations shared one set, so an applied hold erased a cancellation (`TestHoldAndReleaseKeepADeferredCancellation`).
 
 Every one of these faults comes from deferring some repeated writes and applying others. A queue in the ledger that applies the deferred ones in order at the end of the completion would remove the class, and was not built.
 

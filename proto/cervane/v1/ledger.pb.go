@@ -2426,8 +2426,10 @@ type WaitingLegs struct {
 	DeferredCancellations []*ObligationKey `protobuf:"bytes,4,rep,name=deferred_cancellations,json=deferredCancellations,proto3" json:"deferred_cancellations,omitempty"`
 	// Only in a snapshot: the debts whose payment was refused likewise.
 	DeferredPayments []*ObligationKey `protobuf:"bytes,5,rep,name=deferred_payments,json=deferredPayments,proto3" json:"deferred_payments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in a snapshot: the debts whose debtor's hold was refused likewise.
+	DeferredHolds []*ObligationKey `protobuf:"bytes,6,rep,name=deferred_holds,json=deferredHolds,proto3" json:"deferred_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingLegs) Reset() {
@@ -2491,6 +2493,13 @@ func (x *WaitingLegs) GetDeferredCancellations() []*ObligationKey {
 func (x *WaitingLegs) GetDeferredPayments() []*ObligationKey {
 	if x != nil {
 		return x.DeferredPayments
+	}
+	return nil
+}
+
+func (x *WaitingLegs) GetDeferredHolds() []*ObligationKey {
+	if x != nil {
+		return x.DeferredHolds
 	}
 	return nil
 }
@@ -7066,13 +7075,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vcut_off_day\x18\x05 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\tcutOffDay\x129\n" +
 	"\fadd_lost_day\x18\x1e \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\n" +
 	"addLostDayB\x06\n" +
-	"\x04kind\"\xd7\x02\n" +
+	"\x04kind\"\x99\x03\n" +
 	"\vWaitingLegs\x122\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x1c.cervane.v1.WaitingLegs.PairR\x05pairs\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12P\n" +
 	"\x16deferred_cancellations\x18\x04 \x03(\v2\x19.cervane.v1.ObligationKeyR\x15deferredCancellations\x12F\n" +
-	"\x11deferred_payments\x18\x05 \x03(\v2\x19.cervane.v1.ObligationKeyR\x10deferredPayments\x1aF\n" +
+	"\x11deferred_payments\x18\x05 \x03(\v2\x19.cervane.v1.ObligationKeyR\x10deferredPayments\x12@\n" +
+	"\x0edeferred_holds\x18\x06 \x03(\v2\x19.cervane.v1.ObligationKeyR\rdeferredHolds\x1aF\n" +
 	"\x04Pair\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x02 \x01(\tR\x05payee\x12\x12\n" +
@@ -7628,96 +7638,97 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	67,  // 62: cervane.v1.WaitingLegs.pairs:type_name -> cervane.v1.WaitingLegs.Pair
 	50,  // 63: cervane.v1.WaitingLegs.deferred_cancellations:type_name -> cervane.v1.ObligationKey
 	50,  // 64: cervane.v1.WaitingLegs.deferred_payments:type_name -> cervane.v1.ObligationKey
-	95,  // 65: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	96,  // 66: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	24,  // 67: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	23,  // 68: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	22,  // 69: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	34,  // 70: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	86,  // 71: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	42,  // 72: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	48,  // 73: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	49,  // 74: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	52,  // 75: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	53,  // 76: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	55,  // 77: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	45,  // 78: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	56,  // 79: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	57,  // 80: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	58,  // 81: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	59,  // 82: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	60,  // 83: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	43,  // 84: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	44,  // 85: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	97,  // 86: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	97,  // 87: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	97,  // 88: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
-	98,  // 89: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	51,  // 90: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	99,  // 91: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	41,  // 92: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 93: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 94: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	36,  // 95: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	40,  // 96: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	54,  // 97: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	46,  // 98: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	100, // 99: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
-	101, // 100: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
-	102, // 101: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
-	37,  // 102: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	39,  // 103: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	34,  // 104: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 105: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 106: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	87,  // 107: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	103, // 108: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	50,  // 109: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	81,  // 110: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	62,  // 111: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	84,  // 112: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	83,  // 113: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	63,  // 114: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	32,  // 115: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	104, // 116: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	105, // 117: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	47,  // 118: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	106, // 119: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	107, // 120: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	107, // 121: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 122: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	90,  // 123: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	91,  // 124: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	108, // 125: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
-	109, // 126: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
-	92,  // 127: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 128: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	88,  // 129: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	110, // 130: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	27,  // 131: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	26,  // 132: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	38,  // 133: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	23,  // 134: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	95,  // 135: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	111, // 136: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
-	112, // 137: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
-	89,  // 138: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
-	113, // 139: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
-	68,  // 140: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 141: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	64,  // 142: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	86,  // 143: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	114, // 144: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	95,  // 145: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	65,  // 146: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	96,  // 147: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	85,  // 148: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	115, // 149: cervane.v1.ConfirmTradeCommand.key:type_name -> cervane.v1.TradeKey
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	50,  // 65: cervane.v1.WaitingLegs.deferred_holds:type_name -> cervane.v1.ObligationKey
+	95,  // 66: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	96,  // 67: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	24,  // 68: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	23,  // 69: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	22,  // 70: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	34,  // 71: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	86,  // 72: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	42,  // 73: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	48,  // 74: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	49,  // 75: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	52,  // 76: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	53,  // 77: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	55,  // 78: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	45,  // 79: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	56,  // 80: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	57,  // 81: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	58,  // 82: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	59,  // 83: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	60,  // 84: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	43,  // 85: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	44,  // 86: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	97,  // 87: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	97,  // 88: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	97,  // 89: cervane.v1.LedgerQuery.backing:type_name -> cervane.v1.PendingQuery
+	98,  // 90: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	51,  // 91: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	99,  // 92: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	41,  // 93: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 94: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 95: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	36,  // 96: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	40,  // 97: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	54,  // 98: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	46,  // 99: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	100, // 100: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	101, // 101: cervane.v1.LedgerQuery.trades:type_name -> cervane.v1.TradesQuery
+	102, // 102: cervane.v1.LedgerQuery.liquidity:type_name -> cervane.v1.LiquidityQuery
+	37,  // 103: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	39,  // 104: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	34,  // 105: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 106: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 107: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	87,  // 108: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	103, // 109: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	50,  // 110: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	81,  // 111: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	62,  // 112: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	84,  // 113: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	83,  // 114: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	63,  // 115: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	32,  // 116: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	104, // 117: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	105, // 118: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	47,  // 119: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	106, // 120: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	107, // 121: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	107, // 122: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 123: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	90,  // 124: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	91,  // 125: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	108, // 126: cervane.v1.LedgerQueryResult.backing:type_name -> cervane.v1.Backing
+	109, // 127: cervane.v1.LedgerQueryResult.payouts:type_name -> cervane.v1.Payout
+	92,  // 128: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 129: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	88,  // 130: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	110, // 131: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	27,  // 132: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	26,  // 133: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	38,  // 134: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	23,  // 135: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	95,  // 136: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	111, // 137: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	112, // 138: cervane.v1.LedgerQueryResult.preview_remainder:type_name -> cervane.v1.PreviewRemainder
+	89,  // 139: cervane.v1.LedgerQueryResult.trades:type_name -> cervane.v1.Trade
+	113, // 140: cervane.v1.LedgerQueryResult.liquidity:type_name -> cervane.v1.LiquidityResult
+	68,  // 141: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 142: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	64,  // 143: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	86,  // 144: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	114, // 145: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	95,  // 146: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	65,  // 147: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	96,  // 148: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	85,  // 149: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	115, // 150: cervane.v1.ConfirmTradeCommand.key:type_name -> cervane.v1.TradeKey
+	151, // [151:151] is the sub-list for method output_type
+	151, // [151:151] is the sub-list for method input_type
+	151, // [151:151] is the sub-list for extension type_name
+	151, // [151:151] is the sub-list for extension extendee
+	0,   // [0:151] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }

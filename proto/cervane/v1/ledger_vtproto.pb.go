@@ -2520,6 +2520,18 @@ func (m *WaitingLegs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeferredHolds) > 0 {
+		for iNdEx := len(m.DeferredHolds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeferredHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.DeferredPayments) > 0 {
 		for iNdEx := len(m.DeferredPayments) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DeferredPayments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7911,6 +7923,12 @@ func (m *WaitingLegs) SizeVT() (n int) {
 	}
 	if len(m.DeferredPayments) > 0 {
 		for _, e := range m.DeferredPayments {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DeferredHolds) > 0 {
+		for _, e := range m.DeferredHolds {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -15616,6 +15634,40 @@ func (m *WaitingLegs) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeferredPayments = append(m.DeferredPayments, &ObligationKey{})
 			if err := m.DeferredPayments[len(m.DeferredPayments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredHolds = append(m.DeferredHolds, &ObligationKey{})
+			if err := m.DeferredHolds[len(m.DeferredHolds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
