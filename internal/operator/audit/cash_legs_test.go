@@ -110,6 +110,10 @@ func TestTradeEventsMustAgreeWithTheirHistory(t *testing.T) {
 		"payment without a leg":  func(trade *pb.Trade) { trade.First.Paid++ },
 		"settled without a leg":  func(trade *pb.Trade) { trade.State = pb.TradeSettled },
 		"cancelled by one party": func(trade *pb.Trade) { trade.State, trade.First.CancelRequested = pb.TradeCancelled, true },
+		"later slice without a leg": func(trade *pb.Trade) {
+			trade.SettledSliceCount, trade.PendingSliceCount, trade.First.Paid, trade.Second.Paid = 1, 1, 50, 40
+			trade.LaterSlices = []*pb.SliceRange{{FromSlice: 1, ToSlice: 2}}
+		},
 	} {
 		h := newTestHistory()
 		h.addTradeEvent(h.addMatchedTrade(func(*pb.Trade) {}), editTrade)

@@ -527,13 +527,28 @@ func TestKnownIssueMisspeltDepositOfALostIntervalIsReturned(t *testing.T) {
 	for loss, laterEvents := range map[string][]*pb.ChainEvent{"restore": {{PaidTotal: 5}}, "accepted loss": nil} {
 		t.Run(loss, func(t *testing.T) {
 			events := append([]*pb.ChainEvent{{Participant: unknownName, Deposit: 7}}, laterEvents...)
-			var err error
-			if total := replayLostInterval(t, machine.VersionLostIntervalReturns, lossEntries[loss], events...).readBacking(0).Backing.OrderedTotal; total != 7 {
-				err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
-			}
-			knownissue.ExpectFailure(t, "expected the return", err)
+			expectMissingReturn(t, replayLostInterval(t, machine.VersionLostIntervalReturns, lossEntries[loss], events...))
 		})
 	}
+	// A report ends before the incarnation's start if it has swap.MaxAttestedEvents events, or its attestors run release 0.5.0.
+	t.Run("restore with a report that ends before the start", func(t *testing.T) {
+		f := newFixture(t)
+		f.asOperator("olga").bindVault("vault", codeSuccess)
+		f.startIncarnation()
+		f.applyLossEntry(lossEntries["restore"])
+		f.applyChainEvent(&pb.ChainEvent{Participant: unknownName, Deposit: 7})
+		f.startIncarnation()
+		expectMissingReturn(t, f)
+	})
+}
+
+func expectMissingReturn(t *testing.T, f *fixture) {
+	t.Helper()
+	var err error
+	if total := f.readBacking(0).Backing.OrderedTotal; total != 7 {
+		err = fmt.Errorf("ordered_total=%d, expected the return of 7", total)
+	}
+	knownissue.ExpectFailure(t, "expected the return", err)
 }
 
 // The chain has only an address's total, so it does not show whether a payment was a return or a withdrawal.

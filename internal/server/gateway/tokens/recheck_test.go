@@ -182,6 +182,8 @@ func TestGatewayWithoutLedgersReadsCyclesFromTheirShard(t *testing.T) {
 		t.Errorf("GetCycle = {%v}, %v; expected REFUSED", cycle, err)
 	}
 	require.NoError(t, getFirstMessageError(api.WatchCycle(ctx, request)))
+	// The other gateway's check admits only the reads of cycles.
+	apitest.ExpectError(t, apitest.GetError(api.ListMembers(ctx, &pb.ListMembersRequest{})), apierror.Unavailable, gateErrorText)
 	apitest.ExpectError(t, apitest.GetError(api.WithToken(leaked).GetCycle(ctx, request)), apierror.Unavailable, gateErrorText)
 
 	// The restarted gateway has lost the revocation too.
