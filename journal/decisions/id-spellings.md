@@ -49,7 +49,8 @@ A number without zeros stores nothing. The same imports now post 20,000 debts.
 `2027.1` and `2027.10` can be two invoices, so they cannot be one ID, and no reader can tell a shortened one from a genuine one. But a spreadsheet only drops digits, so the possible originals of an ID can be listed.
 The query looks them up after the spellings. If the row's ID is new, and an original has a debt with equal fields, the import refuses the row, unless the file has that original too.
 An independent test found two faults in the first version. It sent the refused row under the original's ID, as a harmless duplicate, but a member's post executes one that awaits an approval; the row is now not sent.
-And it left out rounding up, so that ascending numbers would never be refused, which posted such IDs twice. Now a genuine `...680` needs `--disable-check id-format` after an equal `...679` of an earlier file.
+And it left out rounding up, so that ascending numbers would never be refused, which posted such IDs twice. Covering it then refused a genuine ID in 5 of 10 files of consecutive numbers with one amount.
+So a smaller original does not count if the file has an intact neighbour, which a spreadsheet would have rounded too. A genuine `...680` without one needs `--disable-check id-format` after an equal `...679`.
 
 | Import of 200,000 rows on three cores, three runs alternated | Before, in seconds | With both changes |
 |---|---|---|
@@ -61,4 +62,5 @@ And it left out rounding up, so that ascending numbers would never be refused, w
 
 - A date has too many originals to list, in formats that depend on the locale. So have a rounded number of 18 or more digits (1,499 and more), and one that has also lost leading zeros.
   The reader refuses rounded numbers only if the file has no intact one.
+- An ID that was rounded up passes if an intact neighbour was added to its file afterwards.
 - A deposit has no query, and its ledger does not see the file. The same rule there would refuse an ordinary statement that lists equal deposits in descending order, so deposits' originals are not looked up.

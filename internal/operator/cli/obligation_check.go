@@ -90,7 +90,11 @@ func (j *importJob) newOriginalFilter(obligations []dayfile.Obligation) func(*da
 		return keys
 	})
 	return func(row *dayfile.Obligation, id string) bool {
-		return j.checksIDFormat && !getWrittenKeys()[debtKey{row.Ledger, row.Debtor, id}]
+		isWritten := func(id string) bool { return getWrittenKeys()[debtKey{row.Ledger, row.Debtor, id}] }
+		// In an ascending series, a smaller number is an ordinary predecessor. A spreadsheet would have rounded its neighbours too.
+		written := lookalike.UnwrapFormula(row.ID)
+		isSeries := len(id) == len(written) && id < written && slices.ContainsFunc(lookalike.ListOriginals(written), isWritten)
+		return j.checksIDFormat && !isWritten(id) && !isSeries
 	}
 }
 
