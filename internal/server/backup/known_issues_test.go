@@ -16,3 +16,20 @@ func TestKnownIssueRestoreKeepsTheWritesBeyondTheHistoryRetention(t *testing.T) 
 	}
 	knownissue.ExpectFailure(t, "last_indexes=[10 10]", err)
 }
+
+// Neither the copier's setting nor the location records that the backup's own retention was longer than the copier's.
+// See journal/bugs/backup/unchosen-retention.md.
+func TestKnownIssueMountedBackupKeepsItsStatesUnderAClaimOfThePreviousRelease(t *testing.T) {
+	f := newFixture(t, 1)
+	f.claimRetention(longRetention)
+	limit := f.appendEntries(time.Second, ledger, shard).Add(time.Minute)
+	f.copyArchives()
+	f.copyLaterStates()
+	f.requireState(limit, 10, 10)
+	// This gives the descriptor of release 0.5.0.
+	f.claimRetention(0)
+	f.restartCopier()
+	f.copyLaterStates()
+	_, err := f.readLastIndexes(limit)
+	knownissue.ExpectFailure(t, "no consistent cut up to time=", err)
+}

@@ -21,7 +21,7 @@
 - [A restore lost the writes of intact groups](restore-loses-intact-groups.md) (known issue)
 - [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
 - [The status was 0 although a moved day was damaged](status-misses-moved-day.md)
-- [A default retention could delete the states of a backup with a longer one](unchosen-retention.md)
+- [A default retention could delete the states of a backup with a longer one](unchosen-retention.md) (known issue)
 - [`backup verify` reported an expired chunk as damage](verify-during-retention.md)
 - [`backup verify` checked an earlier location](verify-in-outdated-directory.md)
 - [`day verify` made the log archive read a moved day 10 to 12 times](verify-rereads-moved-records.md)

@@ -28,6 +28,6 @@ That flag is a TOML comment, because 0.5.0 refuses unknown keys and must read th
 
 **Rejected.** Never pruning a backup without a retention would add a step to every upgrade. The age of a backup's oldest state gives only a lower bound of its retention. A file on the archive would miss a claim while the cluster is stopped.
 
-**Cost.** Nothing measurable: the copier had already read the descriptor. Such a backup grows until the operator acts. A claim that 0.5.0 itself has made on an empty mount point keeps that release's behaviour.
+**Cost.** Nothing measurable: the copier had already read the descriptor. Such a backup grows until the operator acts. A claim that 0.5.0 itself has made on an empty mount point keeps that release's behaviour: `TestKnownIssueMountedBackupKeepsItsStatesUnderAClaimOfThePreviousRelease`.
 
 **Tests.** `TestBackupWithoutARetentionIsNotPrunedInTheLocationOfAnother`, `TestBackupOfThePreviousReleaseNeedsARetentionOnlyInTheLocationOfAnother`.
