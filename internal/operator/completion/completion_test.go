@@ -578,8 +578,10 @@ func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
 	f.depositFunds(1, "alice", amount)
 	f.depositFunds(2, "bob", amount)
 	post := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "invoice", Creditor: "bob", Amount: amount, Reference: "timber"}
+	var undone *pb.CycleSubmission
 	f.loseWrites([]string{"ledger-1"}, func() {
-		f.settleCycle(f.postRing("one-ledger", []uint32{1, 1}, "grace", "heidi"))
+		undone = f.postRing("one-ledger", []uint32{1, 1}, "grace", "heidi")
+		f.settleCycle(undone)
 		_, err := f.api.PostObligation(t.Context(), post)
 		require.NoError(t, err)
 		submission := f.postRing("other", []uint32{1, 2}, "alice", "bob")
@@ -592,10 +594,13 @@ func TestKnownIssueCompletionRestoresWhatOnlyTheLostGroupsKnew(t *testing.T) {
 	require.NoError(t, err)
 	debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: post.Id})
 	require.NoError(t, err)
+	repeated, err := f.api.SubmitCycle(t.Context(), undone)
+	require.NoError(t, err)
 	if report.UndoneLegCount > 0 || debt.Reference != post.Reference {
-		err = fmt.Errorf("undone_leg_count=%d and reference=%q, expected 0 and %q", report.UndoneLegCount, debt.Reference, post.Reference)
+		err = fmt.Errorf("a repetition has status=%s with undone_leg_count=%d and reference=%q, expected 0 and %q",
+			repeated.Status, report.UndoneLegCount, debt.Reference, post.Reference)
 	}
-	knownissue.ExpectFailure(t, `undone_leg_count=2 and reference=""`, err)
+	knownissue.ExpectFailure(t, `status=CYCLE_STATUS_SETTLED with undone_leg_count=2 and reference=""`, err)
 }
 
 // The lost interval has only a duplicate, as the running gateway has seen. See journal/bugs/audit/audit-passes-unverified.md.

@@ -5,7 +5,7 @@
 **Symptom.** One cycle stayed `PARTY_UNKNOWN` after every lost write had been repeated.
 
 **Cause.** The search for the member between two lost legs skipped everyone who was suspended or locked its own legs. But the finder includes members without a mandate, and a suspension can follow the cycle, or be restored by the first run.
-The drill's record was not kept, so the cause was confirmed by raising the number of such members from 8 to 56 of 1,000. That left 65 such legs, where two drills with 8 had left none.
+The drill's record was not kept, so that this was its cause is an inference. With a quarter of the 200 most active members without a mandate, instead of 8, one drill left 65 such legs. Two drills with 8 left none, and neither did two with the quarter after the fix.
 
 **Wrong guesses.** A repeated hold, and an earlier run's guess that takes the debt. Both [remain possible](repetition-overtakes-a-waiting-write.md#still-open).
 
