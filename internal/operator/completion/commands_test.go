@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/completion"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -168,6 +169,31 @@ func TestBootstrapRestoresTheSettingsThatALedgerHasLost(t *testing.T) {
 	require.NoError(t, f.runCommand("cluster", "bootstrap", "--timeout", clustertest.WaitTimeout.String()))
 	if stored, err := changed.GetStoredSettings(t.Context()); err != nil || stored.FirstTimeout != 6*time.Second {
 		t.Errorf("ledger 1 has first_timeout=%s and err=%v, expected 6s", stored.FirstTimeout, err)
+	}
+}
+
+func TestCompletionTakesNoControlFromAnEarlierCopy(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	var backups []string
+	for _, escrowCap := range []int64{1000, 10} {
+		// The copies' times differ by more than the age of an idle ledger's last entry.
+		time.Sleep(time.Duration(len(backups)) * 5 * time.Second)
+		request := &pb.ConfigureParticipantRequest{RequestId: fmt.Sprint("cap-", escrowCap), Participant: "alice", EscrowCap: &escrowCap}
+		_, err := f.api.ConfigureParticipant(t.Context(), request)
+		require.NoError(t, err)
+		backups = append(backups, f.createBackup())
+	}
+	f.wipeNodes("archive-1", "ledger/1", "ledger/2")
+	// The first command cannot complete its ledger, and the abandonment keeps the second from doing so.
+	_ = f.runCommand("cluster", "accept-loss", "ledger-2", "--backup", backups[0])
+	require.NoError(t, completion.AbandonLegs(t.Context(), f.Access, 2))
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "ledger-1", "--backup", backups[1]))
+	require.NoError(t, f.runCommand("cluster", "complete-legs", "ledger-2"))
+	for ledger := range uint32(2) {
+		if account, err := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: ledger + 1, Participant: "alice"}); account.GetEscrowCap() != 10 {
+			t.Errorf("account={%v} and err=%v, expected escrow_cap=10", account, err)
+		}
 	}
 }
 

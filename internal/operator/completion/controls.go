@@ -1,12 +1,14 @@
 package completion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -16,10 +18,11 @@ import (
 // ledger still has. It returns their members. A lifted restriction leaves no such trace, so it stays in force.
 func (c *completer) restoreControls(ctx context.Context, settings config.Settings) ([]string, error) {
 	changes := map[string]*pb.ConfigureAccountCommand{}
-	for _, source := range c.ledgers {
-		if source == c.target {
-			continue
-		}
+	sources, err := c.listControlSources(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range sources {
 		members, err := c.listConfiguredMembers(ctx, source, c.lossEndMS+c.clockDistanceMS)
 		if err != nil {
 			return nil, err
@@ -49,6 +52,45 @@ func (c *completer) restoreControls(ctx context.Context, settings config.Setting
 		}
 	}
 	return restored, nil
+}
+
+// listControlSources returns the other ledgers, except those that have lost more of the interval of the ledger's last loss.
+// The one with the latest copy is last.
+func (c *completer) listControlSources(ctx context.Context) ([]*groupclient.Ledger, error) {
+	ages := concurrent.MapItems(c.ledgers, func(ledger *groupclient.Ledger) lossAge { return readLossAge(ctx, ledger) })
+	own := ages[c.target.Number-1]
+	for index, age := range ages {
+		if age.err != nil {
+			return nil, age.err
+		}
+		if age.endMS > own.startMS {
+			// That loss had ended before the ledger's began.
+			ages[index] = lossAge{}
+		}
+	}
+	getStartAgeMS := func(ledger *groupclient.Ledger) int64 { return ages[ledger.Number-1].startMS }
+	sources := slices.DeleteFunc(slices.Clone(c.ledgers), func(ledger *groupclient.Ledger) bool {
+		return ledger == c.target || getStartAgeMS(ledger) > own.startMS
+	})
+	slices.SortStableFunc(sources, func(left, right *groupclient.Ledger) int {
+		return cmp.Compare(getStartAgeMS(right), getStartAgeMS(left))
+	})
+	return sources, nil
+}
+
+// lossAge has the time since the start and the end of a ledger's last loss, which the clocks' skew does not affect. It is zero without a loss.
+type lossAge struct {
+	startMS, endMS int64
+	err            error
+}
+
+func readLossAge(ctx context.Context, ledger *groupclient.Ledger) lossAge {
+	losses, timeMS, err := readLosses(ctx, ledger)
+	if len(losses) == 0 {
+		return lossAge{err: err}
+	}
+	last := slices.MaxFunc(losses, func(left, right *pb.AcceptedLoss) int { return cmp.Compare(left.EndMs, right.EndMs) })
+	return lossAge{startMS: timeMS - last.StartMs, endMS: timeMS - last.EndMs}
 }
 
 // addRestrictions takes the controls that account has for all ledgers. account may be nil.

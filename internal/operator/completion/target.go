@@ -79,19 +79,30 @@ func (c *completer) prepareTarget(ctx context.Context) error {
 	}
 }
 
+// readLosses returns the accepted losses of ledger, once for each replica that reports them, and its present time.
+func readLosses(ctx context.Context, ledger *groupclient.Ledger) (losses []*pb.AcceptedLoss, timeMS int64, err error) {
+	// After this read, the replica that has answered it reports every loss.
+	result, err := readStatus(ctx, ledger)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, status := range ledger.Client.GetStatus(ctx) {
+		losses = append(losses, status.GetAcceptedLosses()...)
+	}
+	return losses, result.TimeMs, nil
+}
+
 // readLossInterval sets lossStartMS and lossEndMS.
 func (c *completer) readLossInterval(ctx context.Context) error {
-	// After this read, the replica that has answered it reports every loss.
-	if _, err := readStatus(ctx, c.target); err != nil {
+	losses, _, err := readLosses(ctx, c.target)
+	if err != nil {
 		return err
 	}
-	for _, status := range c.target.Client.GetStatus(ctx) {
-		for _, loss := range status.GetAcceptedLosses() {
-			if c.lossEndMS == 0 || loss.StartMs < c.lossStartMS {
-				c.lossStartMS = loss.StartMs
-			}
-			c.lossEndMS = max(c.lossEndMS, loss.EndMs)
+	for _, loss := range losses {
+		if c.lossEndMS == 0 || loss.StartMs < c.lossStartMS {
+			c.lossStartMS = loss.StartMs
 		}
+		c.lossEndMS = max(c.lossEndMS, loss.EndMs)
 	}
 	if c.lossEndMS == 0 {
 		return fmt.Errorf("%s %w", c.target.Name, ErrNoLoss)

@@ -16,6 +16,9 @@
 **Fix.** The restore stores the epoch's first term in each replica, and no replicated rule changes. It does so only if the last copy has no consistent state, and some group has later entries.
 `cluster bootstrap` gives the present settings to a group whose copy lacks them (`TestBootstrapRestoresTheSettingsThatALedgerHasLost`). A first attempt did that in `complete-legs`, but such a group is not ready, so the bootstrap never ended.
 
+An independent test then showed that the completion of an intact ledger copied an old escrow cap from an earlier copy, because it took every other ledger for newer. It now skips a ledger whose overlapping loss began earlier,
+to within about a second (`TestCompletionTakesNoControlFromAnEarlierCopy`). That costs one status of each ledger.
+
 **Cost.** Such a restore needs `complete-legs` for every ledger, and the earlier groups' lost writes before it resumes. Its audit reports an accepted loss. `--time` gives the consistent state as before.
 With 3 ledgers on three loopback hosts, and a ledger and the shard 13 s behind, two rounds of `complete-legs` took 2 s and completed 293 legs. No cycle was split, and three closed days verified.
 
