@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/archivestore"
@@ -100,6 +105,31 @@ func TestVerifyFileReportsADamagedSegmentUntilItIsReplaced(t *testing.T) {
 		require.NoError(t, store.VerifyFile(name, io.Discard))
 	}
 	requireCopy(t, store, "a", 5, 5)
+}
+
+func TestVerifyFileReportsNoSegmentThatIsBeingCreated(t *testing.T) {
+	t.Parallel()
+	const name = "000000000002.log"
+	var store *archivestore.Store
+	var verification sync.WaitGroup
+	store = openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, name) {
+			verification.Go(func() {
+				if err := store.VerifyFile(name, io.Discard); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})), "a")
+	for !slices.Contains(store.ListNeededFiles(), name) {
+		appendBatches(t, store, "a", 1)
+	}
+	verification.Wait()
+	if state := store.GetGroup("a"); state.IsDamaged {
+		t.Errorf("state=%+v, expected no damage", state)
+	}
 }
 
 func TestRepeatedReportOfDamageAsksForOneSnapshot(t *testing.T) {

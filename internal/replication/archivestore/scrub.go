@@ -19,6 +19,9 @@ type neededFile struct {
 
 // getNeededFiles returns, by name, the segments and snapshots that a chain needs.
 func (s *Store) getNeededFiles() map[string]neededFile {
+	// A flush lists a new segment before it creates the file.
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	files, firstSequence := map[string]neededFile{}, findFirstSegment(s.catalog, s.getLastSegment().header.Sequence)

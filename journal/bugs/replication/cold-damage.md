@@ -21,7 +21,8 @@ A [log archive](../../decisions/archive-store.md) runs the same loop over the se
 each group that needs the file sends a new snapshot. The scrub opens no checkpoint, because that would keep every later segment for the hours that a large snapshot takes. It ignores an error if the file has been superseded meanwhile.
 
 With the period patched to 3 s, a real archive found four overwritten bytes, and had replaced that segment within 20 s.
+An independent test with a period of 48 ms showed that the first version reported a segment as missing while it was being created. The list of files now waits for the flush in progress.
 
 **Cost.** Up to 8 MiB/s of reads for each archive, which was not measured.
 
-**Tests.** `TestScrubFindsADamagedSnapshotOfTheArchive`, `TestVerifyFileReportsADamagedSegmentUntilItIsReplaced`.
+**Tests.** `TestScrubFindsADamagedSnapshotOfTheArchive`, `TestVerifyFileReportsADamagedSegmentUntilItIsReplaced`, `TestVerifyFileReportsNoSegmentThatIsBeingCreated`.
