@@ -260,6 +260,9 @@ var exemptKinds = map[string][]string{
 		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.confirm_refusals",
 		"LedgerCommand.record_answers", "LedgerCommand.release_held", "LedgerCommand.record_digests",
 	},
+	"it only selects the ID's spelling, which the event has; the ledger's id_spellings_test.go repeats it": {
+		"PostCommand.is_id_resolved",
+	},
 	"it is a precondition of a change of members, not a write": {
 		"RegistryCommand.known_removal_sequence", "RegistryCommand.lookalike_rules_version",
 	},

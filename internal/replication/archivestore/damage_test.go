@@ -112,8 +112,10 @@ func TestVerifyFileReportsNoSegmentThatIsBeingCreated(t *testing.T) {
 	const name = "000000000002.log"
 	var store *archivestore.Store
 	var verification sync.WaitGroup
+	hasVerified := false
 	store = openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, name) {
+		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, name) {
+			hasVerified = true
 			verification.Go(func() {
 				if err := store.VerifyFile(name, io.Discard); err != nil {
 					t.Error(err)
@@ -127,8 +129,8 @@ func TestVerifyFileReportsNoSegmentThatIsBeingCreated(t *testing.T) {
 		appendBatches(t, store, "a", 1)
 	}
 	verification.Wait()
-	if state := store.GetGroup("a"); state.IsDamaged {
-		t.Errorf("state=%+v, expected no damage", state)
+	if state := store.GetGroup("a"); state.IsDamaged || !hasVerified {
+		t.Errorf("state=%+v, has_verified=%t, expected a verification without damage", state, hasVerified)
 	}
 }
 
