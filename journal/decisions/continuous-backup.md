@@ -9,7 +9,7 @@ another state. They had 3,400 lines and nine known losses or wrong answers, and 
 ## Decisions
 
 **The backup is a copy of the log archives.** A consistent cut of the arrival order equals a power loss, which the protocol
-already survives, so nothing needs a pause. A restore replays each group from its snapshot to the cut, or [further](../bugs/backup/restore-loses-intact-groups.md) if a group was detached.
+already survives, so nothing needs a pause. A restore replays each group from its snapshot to the cut.
 
 **Chunks are named after their content.** A snapshot includes a week of history, which its successor mostly shares.
 

@@ -16,8 +16,6 @@ import (
 type backupReport struct {
 	ClusterID  string    `json:"cluster_id"`
 	CapturedAt time.Time `json:"captured_at"`
-	// CopyTimes has the time of each group's copy, if a restore keeps writes after CapturedAt.
-	CopyTimes map[string]time.Time `json:"copy_times,omitempty"`
 	// Directory is empty if nothing was written.
 	Directory string `json:"directory,omitempty"`
 	// JoinTokens has the token of each host of a cluster that is restored for separate machines.

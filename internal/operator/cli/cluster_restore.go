@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,9 +20,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		Short: "Create a new cluster from a backup",
 		Long: `Create a new cluster in DIRECTORY, with the last consistent state in BACKUP, or the
 last one up to --time. Everything after that state is lost, settled cycles included.
-If the copies have continued without a group, and --time is absent, each group keeps
-its latest copy instead, and every ledger then needs "cervane cluster complete-legs".
-Without --accept-loss, the command only reports the times. A single lost group needs
+Without --accept-loss, the command only reports its time. A single lost group needs
 no restore: it rebuilds from its log archive, or see "cervane cluster accept-loss".
 
 The new cluster has new credentials, and its ledgers move no money until
@@ -49,18 +45,7 @@ of "cluster init" default to those of the cluster that was backed up.`,
 			return err
 		}
 		defer opened.Close()
-		if flags.timeText == "" {
-			if state, err = opened.FindLatestState(); err != nil {
-				return err
-			}
-		}
 		report, isArchived, joinCommands := backupReport{ClusterID: opened.ClusterID, CapturedAt: state.Time.UTC()}, false, ""
-		if !state.LatestTime.IsZero() {
-			report.CopyTimes = map[string]time.Time{}
-			for _, groupCopy := range state.Groups {
-				report.CopyTimes[groupCopy.Group] = groupCopy.Time.UTC()
-			}
-		}
 		if acceptLoss {
 			restored, err := opened.Restore(command.Context(), state, arguments[1], *deployment)
 			if err != nil {
@@ -87,23 +72,13 @@ of "cluster init" default to those of the cluster that was backed up.`,
 }
 
 func writeRestoreReport(writer io.Writer, report backupReport, isArchived bool) {
-	stateTime, age := formatStateTime(report.CapturedAt), time.Since(report.CapturedAt).Round(time.Second)
-	nextSteps := `issue new tokens, and run "cervane ledger resume all"`
-	if report.CopyTimes == nil {
-		fmt.Fprintf(writer, "The backup's state is that of %s, %s ago. A restore undoes every later write and settled cycle.\n", stateTime, age)
-	} else {
-		fmt.Fprintf(writer, "The backup's last consistent state is that of %s, %s ago, which --time selects.\n"+
-			"Without --time, a restore keeps each group's latest copy, and undoes its later writes:\n", stateTime, age)
-		for _, group := range slices.Sorted(maps.Keys(report.CopyTimes)) {
-			fmt.Fprintf(writer, "  %s until %s\n", group, formatStateTime(report.CopyTimes[group]))
-		}
-		nextSteps = "issue new tokens,\nrun \"cervane cluster complete-legs ledger-N\" for every ledger, and then \"cervane ledger resume all\""
-	}
+	fmt.Fprintf(writer, "The backup's state is that of %s, %s ago. A restore undoes every later write and settled cycle.\n",
+		formatStateTime(report.CapturedAt), time.Since(report.CapturedAt).Round(time.Second))
 	if report.Directory == "" {
 		return
 	}
 	fmt.Fprintf(writer, "Restored into %s, with every ledger paused. Stop the previous cluster, start this one\n"+
-		"(on separate machines, with \"cervane cluster bootstrap\"), %s.\n", report.Directory, nextSteps)
+		"(on separate machines, with \"cervane cluster bootstrap\"), issue new tokens, and run \"cervane ledger resume all\".\n", report.Directory)
 	if !isArchived {
 		fmt.Fprintln(writer, `It has no log archive: run "cervane cluster finish-upgrade" and "cervane cluster add archive".`)
 	}

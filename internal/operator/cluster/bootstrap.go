@@ -73,11 +73,6 @@ func (a *Access) bootstrapNodes(ctx context.Context, ids []config.NodeID) error 
 		}
 		// The replica's status explains a lasting failure.
 		_ = calls.Wait()
-		// A restored group is not ready while it has earlier settings than the others. An addition stores its own.
-		isStarting := func(id config.NodeID) bool { return statuses[id] == nil || statuses[id].AwaitsBootstrap }
-		if len(ids) == len(a.Config.Settings.ListNodeIDs()) && !slices.ContainsFunc(ids, isStarting) {
-			_ = a.restoreStoredSettings(ctx)
-		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
 			return a.explainUnreadiness(ctx, ids)
 		}

@@ -27,7 +27,6 @@ type Source struct {
 // stateReader is implemented for each format.
 type stateReader interface {
 	FindState(limit time.Time) (*backup.State, error)
-	FindLatestState() (*backup.State, error)
 	FindLatestCopy(group string) (latest backup.GroupCopy, isFound bool)
 	// VerifyChunks authenticates the stored objects, including those that no replay of the last state reads.
 	VerifyChunks() (chunkCount int, err error)

@@ -12,13 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/operator/cluster"
-	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
@@ -30,8 +27,7 @@ const maxClockError = time.Minute
 // Restore writes a new cluster with a state of the backup into a directory that is empty or absent: a local one, or one
 // for the deployment's hosts if it has any. The deployment's empty options are those of the cluster that was backed up.
 //
-// From a consistent cut, the cluster continues as after a power loss, and no cycle is split. From any other state, every
-// group starts with an accepted loss, so that each ledger awaits the completion of its lost legs. The cluster has a new
+// The state is a consistent cut, so the cluster continues as after a power loss, and no cycle is split. It has a new
 // ID, authority and token key, so no old disk, node, token or page token is accepted. Its logs skip every cursor that
 // was used after the state. Its ledgers move no money until an operator resumes them.
 func (b *Backup) Restore(ctx context.Context, state *backup.State, directory string, deployment cluster.Deployment) (restored *config.Cluster, err error) {
@@ -46,15 +42,6 @@ func (b *Backup) Restore(ctx context.Context, state *backup.State, directory str
 				return err
 			}
 		}
-		stateTime, isUneven := state.Time, !state.LatestTime.IsZero()
-		if isUneven {
-			if slices.ContainsFunc(replayed.groups, func(group replayedGroup) bool { return group.position.Version < machine.VersionWaitingLegs }) {
-				return fmt.Errorf(`a group's copy precedes "cervane cluster finish-upgrade", so only a consistent state can be restored; add --time %s`,
-					state.LatestTime.UTC().Format(time.RFC3339Nano))
-			}
-			stateTime = state.LatestTime
-		}
-		now := time.Now()
 		ancestor := config.Ancestor{ClusterID: b.ClusterID, LastCursors: map[string]uint64{}}
 		var lastCursor uint64
 		for _, group := range replayed.groups {
@@ -65,7 +52,7 @@ func (b *Backup) Restore(ctx context.Context, state *backup.State, directory str
 			Settings: replayed.settings, Ancestors: append(slices.Clone(state.Cluster.Ancestors), ancestor),
 			Deployment: deployment.InheritOptions(state.Cluster, state.DataDirectory, state.BindHost),
 		}
-		if restoration.FirstIndex, err = b.reserveFirstIndex(ctx, stateTime, lastCursor, now); err != nil {
+		if restoration.FirstIndex, err = b.reserveFirstIndex(ctx, state.Time, lastCursor, time.Now()); err != nil {
 			return err
 		}
 		var replicaDirectories map[config.NodeID]string
@@ -80,11 +67,7 @@ func (b *Backup) Restore(ctx context.Context, state *backup.State, directory str
 					return err
 				}
 				options := storage.Options{Directory: replicaDirectory, Group: id.GetGroupName(), Member: uint64(id.Member)}
-				group, lossTerm := replayed.findGroup(id), uint64(0)
-				if isUneven {
-					lossTerm = core.GetFirstTermAfterLoss(group.position.Term, now)
-				}
-				return writeReplica(group.store, options, restoration.FirstIndex, lossTerm)
+				return writeReplica(replayed.findGroup(id).store, options, restoration.FirstIndex)
 			})
 		}
 		return writes.Wait()
@@ -127,8 +110,8 @@ func (b *Backup) reserveFirstIndex(ctx context.Context, stateTime time.Time, las
 	return firstIndex, err
 }
 
-// writeReplica creates a replica whose log starts at firstIndex, with the snapshot of source. It starts in lossTerm, unless that is 0.
-func writeReplica(source *storage.Store, options storage.Options, firstIndex, lossTerm uint64) (err error) {
+// writeReplica creates a replica whose log starts at firstIndex, with the snapshot of source.
+func writeReplica(source *storage.Store, options storage.Options, firstIndex uint64) (err error) {
 	store, err := storage.Open(options)
 	if err != nil {
 		return err
@@ -145,8 +128,5 @@ func writeReplica(source *storage.Store, options storage.Options, firstIndex, lo
 		staged.Discard()
 		return fmt.Errorf("write the data of %s: %w", options.Group, err)
 	}
-	if err := store.InstallSnapshot(staged); err != nil || lossTerm == 0 {
-		return err
-	}
-	return store.Log.Save(&raftpb.HardState{Term: &lossTerm, Commit: &firstIndex}, nil)
+	return store.InstallSnapshot(staged)
 }

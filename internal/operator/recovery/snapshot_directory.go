@@ -101,8 +101,6 @@ func (d *snapshotDirectory) FindState(limit time.Time) (*backup.State, error) {
 	return &d.state, nil
 }
 
-func (d *snapshotDirectory) FindLatestState() (*backup.State, error) { return &d.state, nil }
-
 func (d *snapshotDirectory) FindLatestCopy(group string) (backup.GroupCopy, bool) {
 	for _, groupCopy := range d.state.Groups {
 		if groupCopy.Group == group {

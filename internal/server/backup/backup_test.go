@@ -198,10 +198,6 @@ func (f *fixture) readLastIndexes(limit time.Time) (indexes []uint64, err error)
 	if err != nil {
 		return nil, err
 	}
-	return readStateIndexes(state)
-}
-
-func readStateIndexes(state *backup.State) (indexes []uint64, err error) {
 	for _, groupCopy := range state.Groups {
 		position, err := groupCopy.ReadSnapshotPosition()
 		if err != nil {
@@ -281,30 +277,6 @@ func TestDetachedGroupEndsTheCutsButNotTheCopies(t *testing.T) {
 	f.requireState(time.Time{}, 20, 20)
 	if latest, _ := f.openReader().FindLatestCopy(ledger); latest.Last.Index != 120 || f.copier.GetCutTimeMS() != cutTime.UnixMilli() {
 		t.Errorf("last_index=%d and cut_time_ms=%d, expected 120 and %d", latest.Last.Index, f.copier.GetCutTimeMS(), cutTime.UnixMilli())
-	}
-}
-
-// readIndexesAfterDetachment returns the last indexes of a restore, after the ledger has continued without the shard for duration.
-func readIndexesAfterDetachment(t *testing.T, duration time.Duration) []uint64 {
-	f := newFixture(t, 1)
-	f.appendEntries(time.Second, ledger, shard)
-	f.copyArchives()
-	if state, err := f.openReader().FindLatestState(); err != nil || !state.LatestTime.IsZero() {
-		t.Fatalf("state=%+v and error=%v, expected a consistent cut", state, err)
-	}
-	require.NoError(t, f.stores[0].SetAttached(shard, false))
-	f.appendEntries(duration, ledger)
-	requireErrorText(t, f.copier.CopyArchives(t.Context()), "not attached to the log archive: "+shard)
-	state, err := f.openReader().FindLatestState()
-	require.NoError(t, err)
-	indexes, err := readStateIndexes(state)
-	require.NoError(t, err)
-	return indexes
-}
-
-func TestRestoreKeepsTheWritesOfAnIntactLedger(t *testing.T) {
-	if indexes := readIndexesAfterDetachment(t, time.Hour); indexes[0] != 20 {
-		t.Errorf("the ledger is restored with last_indexes=%v, expected 20", indexes)
 	}
 }
 

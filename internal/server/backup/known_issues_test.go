@@ -5,13 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// See journal/bugs/backup/restore-loses-intact-groups.md.
-func TestKnownIssueRestoreKeepsTheWritesBeyondTheHistoryRetention(t *testing.T) {
-	var err error
-	if indexes := readIndexesAfterDetachment(t, 168*time.Hour); indexes[0] != 20 {
+// See journal/decisions/continuous-backup.md.
+func TestKnownIssueRestoreKeepsTheWritesOfAnIntactLedger(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	require.NoError(t, f.stores[0].SetAttached(shard, false))
+	f.appendEntries(time.Hour, ledger)
+	requireErrorText(t, f.copier.CopyArchives(t.Context()), "not attached to the log archive: "+shard)
+	indexes, err := f.readLastIndexes(time.Time{})
+	require.NoError(t, err)
+	if indexes[0] != 20 {
 		err = fmt.Errorf("the ledger is restored with last_indexes=%v, expected 20", indexes)
 	}
 	knownissue.ExpectFailure(t, "last_indexes=[10 10]", err)

@@ -27,9 +27,6 @@ import (
 // ErrExpired reports a chunk that the retention has deleted since the Reader has read the manifests.
 var ErrExpired = errors.New("the backup's retention has deleted it meanwhile")
 
-// completionMargin is the history that a completion of lost legs reads before the start of a loss.
-const completionMargin = 10 * time.Minute
-
 // Reader finds states in a backup. The results read from it while its context is live.
 type Reader struct {
 	// Manifests is sorted by age, oldest first.
@@ -66,11 +63,9 @@ func (r *Repository) checkClusterID(manifest Manifest) error {
 	return err
 }
 
-// State is a state of a whole cluster, with every write up to Time.
+// State is a consistent state of a whole cluster.
 type State struct {
 	Time time.Time
-	// LatestTime is zero for a consistent cut. Otherwise each group has its latest copy, and the last of those has that time.
-	LatestTime time.Time
 	// Cluster is the cluster file at about that time. It may hold a change that the groups have not stored.
 	Cluster *config.Cluster
 	// DataDirectory, which holds the directories of a host's nodes, and BindHost are empty if they are unknown.
@@ -103,45 +98,6 @@ func (r *Reader) FindState(limit time.Time) (best *State, err error) {
 	default:
 		return nil, fmt.Errorf("the backup has no consistent cut up to time=%s", limit.UTC().Format(time.RFC3339Nano))
 	}
-}
-
-// FindLatestState returns the last consistent cut, unless the copies have continued without one. It then returns each group's
-// latest copy, provided that the later ones still have the history from which the others' lost legs can be completed.
-func (r *Reader) FindLatestState() (*State, error) {
-	cut, err := r.FindState(time.Time{})
-	if err != nil {
-		return nil, err
-	}
-	// A manifest without a retention is from release 0.5.0, whose restored ledgers cannot fund a lost leg.
-	newest := r.Manifests[len(r.Manifests)-1]
-	if newest.CutTimeMs == newest.LastTimeMs || newest.RetentionNs == 0 {
-		return cut, nil
-	}
-	cluster, err := parseCluster(newest.Deployment)
-	if err != nil {
-		return nil, err
-	}
-	latest := &State{
-		Time: cut.Time, LatestTime: cut.Time, Cluster: cluster, DataDirectory: newest.Deployment.DataDirectory, BindHost: newest.Deployment.BindHost,
-	}
-	isLater := false
-	for _, id := range cluster.Settings.ListGroups() {
-		groupCopy, isFound := r.FindLatestCopy(id.GetGroupName())
-		if !isFound {
-			// The others may have settled cycles with this added group.
-			return cut, nil
-		}
-		isLater = isLater || !slices.ContainsFunc(cut.Groups, func(earlier GroupCopy) bool {
-			return earlier.Group == groupCopy.Group && !groupCopy.Last.IsAfter(earlier.Last)
-		})
-		if latest.Groups = append(latest.Groups, groupCopy); groupCopy.Time.After(latest.LatestTime) {
-			latest.LatestTime = groupCopy.Time
-		}
-	}
-	if !isLater || latest.LatestTime.Sub(cut.Time)+completionMargin > cluster.Settings.HistoryRetention {
-		return cut, nil
-	}
-	return latest, nil
 }
 
 func newCutQuery(source archivestore.Source, archive *pb.BackupArchive, groups []string) archivestore.CutQuery {

@@ -18,7 +18,7 @@
 - [A snapshot never reached the log archive over a slow link](refill-cancels-itself.md)
 - [A replaced log archive deleted its successor's chunks](replaced-archive-prunes.md)
 - [`restore --time` lost up to an interval before an added ledger](restore-before-added-group.md)
-- [A restore lost the writes of intact groups](restore-loses-intact-groups.md) (known issue)
+- [A restore loses the writes of intact groups](restore-loses-intact-groups.md) (known issue)
 - [The status was 0 for a backup that lacked a chunk](status-after-lost-chunk.md)
 - [The status was 0 although a moved day was damaged](status-misses-moved-day.md)
 - [A default retention could delete the states of a backup with a longer one](unchosen-retention.md) (known issue)

@@ -1,33 +1,33 @@
-# A restore lost the writes of intact groups
+# A restore loses the writes of intact groups
 
-**Found by** a review of the [continuous backup](../../decisions/continuous-backup.md).
+**Found by** a review of the [continuous backup](../../decisions/continuous-backup.md). It is still open.
 
-**Symptom.** While one group was detached from its log archive, the others were still copied. A restore discarded all those copies, and took every group back to the time of that detachment.
+**Symptom.** While one group is detached from its log archive, the others are still copied. A restore discards all those copies, and takes every group back to the time of that detachment.
 
-**Cause.** It knew only consistent states, because copies of different times have split cycles.
+**Cause.** It uses only consistent states, because copies of different times have split cycles.
 
 | Option | Verdict |
 |---|---|
 | Repeat the later commands on the consistent state | That was `reapply`, which had nine known losses or wrong answers |
 | Keep the later copies behind a flag | The default would still lose confirmed writes that the backup has |
 | Record a loss only for the groups with an earlier copy | The others' copies must then be proved consistent, which takes a barrier with several archives |
-| **Give each group its latest copy, and start it in a new loss epoch** | Chosen. The [completion of lost legs](../../decisions/completion-of-lost-legs.md) then applies unchanged, and no ledger resumes before it |
+| Give each group its latest copy, and start it in a new loss epoch | Built in d8c8617d, with b54b8695 for lost settings, and undone |
 
-**Fix.** The restore stores the epoch's first term in each replica, and no replicated rule changes. It does so only if the last copy has no consistent state, and some group has later entries.
-`cluster bootstrap` gives the present settings to a group whose copy lacks them (`TestBootstrapRestoresTheSettingsThatALedgerHasLost`). A first attempt did that in `complete-legs`, but such a group is not ready, so the bootstrap never ended.
+## The attempt
 
-An independent test then showed that the completion of an intact ledger copied an old escrow cap from an earlier copy, because it took every other ledger for newer. It now skips a ledger whose overlapping loss began earlier,
-to within about a second (`TestCompletionTakesNoControlFromAnEarlierCopy`). That costs one status of each ledger.
+The restore stored a new loss epoch in each replica, so that the [completion of lost legs](../../decisions/completion-of-lost-legs.md) applied unchanged. It kept the intact groups' writes, and its expected failure passed.
+With a ledger and the shard 13 s behind, two rounds of `complete-legs` completed 293 legs in 2 s.
 
-**Cost.** Such a restore needs `complete-legs` for every ledger, and the earlier groups' lost writes before it resumes. Its audit reports an accepted loss. `--time` gives the consistent state as before.
-With 3 ledgers on three loopback hosts, and a ledger and the shard 13 s behind, two rounds of `complete-legs` took 2 s and completed 293 legs. No cycle was split, and three closed days verified.
+But the default restore then had every open bug of an accepted loss. Two independent tests ran 22 such restores under load, and some scripts:
 
-**Tests.** `TestRestoreKeepsTheWritesOfAnIntactLedger`, `TestRestoreKeepsTheLaterCopiesAndCompletesTheLegsOfAnEarlierOne`.
+- One restore, with two ledgers and the shard behind, left 7 legs `DEBT_LOST` and **4 cycles split**. That was not diagnosed. It resembles the [repeated hold](../recovery/repetition-overtakes-a-waiting-write.md#still-open).
+- A cycle with legs only on the earlier ledgers was undone, but the shard's later copy answered `SETTLED`, also to a repeated submission or move: 11 of 194 cycles after a detachment of 8 s. No group has its secret.
+- The completion [copied an old escrow cap](../recovery/control-from-an-earlier-copy.md) to an intact ledger.
+- Each audit of the period failed, and a paying close waited up to 181 s.
 
-## Still open
+**Why it was undone.** The old restore loses more, but it states its time, splits no cycle and gives no wrong answer afterwards. Atomicity comes first. A second attempt needs a shard that can void an undone cycle's outcome,
+and a completion that splits nothing when a ledger and the shard lose the same interval.
 
-The completion finds a lost leg in the other groups' history. So the restore takes the consistent state if that history may have expired (`TestKnownIssueRestoreKeepsTheWritesBeyondTheHistoryRetention`), or if an added group has no copy.
-It needs that state before version 8 too, where a restored ledger takes no deposit for a waiting leg.
+**Cost.** None remains.
 
-An independent test of the fix showed that it shares a [limit of the completion](../../decisions/completion-of-lost-legs.md). A cycle with legs only on the earlier ledgers is undone, but the shard's later copy still answers `SETTLED`: 11 of 194 cycles after a detachment of 8 s.
-No group has its secret. Restoring the shards to the consistent state would remove that answer, but every other lost leg would then have to be inferred. The former restore undid these cycles and all later ones.
+**Test.** `TestKnownIssueRestoreKeepsTheWritesOfAnIntactLedger`.

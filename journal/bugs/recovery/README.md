@@ -12,6 +12,7 @@
 - [A backup paused cycles for its whole transfer](backup-pause-slow-link.md)
 - [Three caches outlived what they described](caches-after-a-loss.md)
 - [A completed cycle stayed `PARTIAL`](completed-cycle-stays-partial.md)
+- [A completion copied a control from a ledger that had lost more](control-from-an-earlier-copy.md)
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
 - [A repeated write closed a debt before its repeated raise](debt-closes-before-its-raise.md) (known issue)

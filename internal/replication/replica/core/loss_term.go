@@ -39,11 +39,6 @@ func getAcceptanceTerm(knownTerm uint64, wallTime time.Duration) uint64 {
 	return max(getLossEpoch(knownTerm)+1, uint64(max(wallTime/time.Second, minLossEpoch))) * termsPerLossEpoch
 }
 
-// GetFirstTermAfterLoss returns the term in which a restored log with lastTerm starts, so that it records a loss at now.
-func GetFirstTermAfterLoss(lastTerm uint64, now time.Time) uint64 {
-	return getAcceptanceTerm(lastTerm, time.Duration(now.UnixNano()))
-}
-
 // getLossAcceptedBeforeMS returns a wall time that follows every acceptance up to term.
 func getLossAcceptedBeforeMS(term uint64) int64 {
 	seconds := term
