@@ -64,13 +64,16 @@ While a ledger is down or awaits its lost legs, the others close the date, and i
 
 func printClosedDay(s *session, day *pb.BusinessDay) error {
 	return printResult(s.command, day, func(writer io.Writer) {
-		if closed, unclosed := splitClosedLedgers(day); len(unclosed) > 0 {
-			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up and has its lost legs.\n\n", day.Date, closed, unclosed)
+		closedLedgers, unclosed := splitClosedLedgers(day)
+		if len(unclosed) > 0 {
+			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up and has its lost legs.\n\n", day.Date, closedLedgers, unclosed)
 		} else {
 			fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
 		}
 		if !slices.ContainsFunc(day.Ledgers, func(ledger *pb.BusinessDayLedger) bool { return ledger.Totals != nil }) {
-			fmt.Fprintln(writer, "The totals are shown only to a token with the permission read.")
+			if len(closedLedgers) > 0 {
+				fmt.Fprintln(writer, "The totals are shown only to a token with the permission read.")
+			}
 			return
 		}
 		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID",

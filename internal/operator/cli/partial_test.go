@@ -82,6 +82,9 @@ func TestCloseReturnsWhileALedgerWaitsForItsTradeWithOneThatIsDown(t *testing.T)
 	if ctx.Err() != nil || err == nil || !strings.Contains(string(output), "partial: it lacks ledgers=[1 2]") {
 		t.Fatalf("day close returned %v with output=%q, expected a partial answer without both ledgers", err, output)
 	}
+	if strings.Contains(string(output), "permission read") {
+		t.Errorf("output=%q names a permission that the token has", output)
+	}
 	restart()
 	operator.getOutput(t, "day", "close", "2026-03-02")
 	operator.getOutput(t, "day", "verify")

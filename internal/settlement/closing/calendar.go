@@ -22,6 +22,8 @@ type Calendar struct {
 	incompleteLedgers []uint32
 	// leasedLedgers have a day whose statements a gateway is building.
 	leasedLedgers []uint32
+	// awaitsTimelyLeg is set if a ledger's cut-off waits for a leg whose first timeout has not passed.
+	awaitsTimelyLeg bool
 	// leadLedger is ledger 1, or else the standby ledger if that has answered with a copy of the calendar, or else 0.
 	leadLedger uint32
 	// timeMS is the clock of the lead ledger, and standbyTimeMS that of the standby ledger, or 0.
@@ -167,9 +169,10 @@ func (c *Calendar) mergeActiveDay(date uint32) *pb.LedgerDay {
 	return merged
 }
 
-// hasStepInProgress reports whether an active ledger has yet to fence date, or is having its statements built.
+// hasStepInProgress reports whether a ledger awaits a timely leg, or an active one has yet to fence date or is having
+// its statements built.
 func (c *Calendar) hasStepInProgress(date, ledgerCount uint32) bool {
-	return slices.ContainsFunc(c.listActiveLedgers(date, ledgerCount), func(ledger uint32) bool {
+	return c.awaitsTimelyLeg || slices.ContainsFunc(c.listActiveLedgers(date, ledgerCount), func(ledger uint32) bool {
 		phase := c.States[ledger-1].FindDay(date).GetPhase()
 		return phase < pb.DayFenced || phase == pb.DayFenced && slices.Contains(c.leasedLedgers, ledger)
 	})
@@ -233,6 +236,9 @@ func readStates(ctx context.Context, environment Environment, fromDate uint32) (
 		}
 		if slices.ContainsFunc(calendar.States[index].GetDays(), func(day *pb.LedgerDay) bool { return day.LeaseUntilMs > result.TimeMs }) {
 			calendar.leasedLedgers = append(calendar.leasedLedgers, uint32(index+1))
+		}
+		if calendar.States[index].GetLastDay().GetDrain().GetAwaitedFirstTimeoutMs() > result.GetTimeMs() {
+			calendar.awaitsTimelyLeg = true
 		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++

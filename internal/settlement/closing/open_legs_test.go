@@ -131,6 +131,8 @@ func TestDayIsStalledOnlyWithoutAStepInProgress(t *testing.T) {
 		}
 		expectStall("before the cut-off", false)
 		_ = outage.advanceBeyondLedgerWait()
+		expectStall("before the leg's first timeout", !payDue)
+		f.runUntil(startTimeMS + 31_000)
 		expectStall("with a leg in doubt", true)
 		if !payDue {
 			f.applyText(1, `day {advance {date: 20822 ledger_count: 2 phase: DAY_PHASE_FENCED lease_holder: "gateway-2"}}`)
