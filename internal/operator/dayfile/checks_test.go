@@ -179,7 +179,7 @@ func TestEveryCheckNamesTheOptionThatDisablesIt(t *testing.T) {
 		CheckSerialDate:   {commaHeader + ",due_date\n1,a,b,1,5,44994\n"},
 		CheckPageFooter:   {"participant\nPage 1\n"},
 		CheckControlTotal: {commaHeader + "\n1,a,b,1,12"},
-		CheckDebits:       {"id,participant,ledger,amount,Kind\n1,a,1,5,Debit\n"},
+		CheckDebits:       {"id,participant,ledger,amount,Kind\n1,a,1,5,Direct debit\n"},
 	}
 	for _, check := range Checks {
 		if len(contents[check]) == 0 {

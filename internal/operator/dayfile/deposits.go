@@ -38,18 +38,39 @@ func (r *row) rejectDebit() {
 		r.rejectColumn("amount", errUnskippedDebit)
 	}
 	// Many banks export unsigned amounts, with a column for the direction.
-	for _, index := range r.table.listUnusedIndexes() {
-		if index >= len(r.cells) {
-			continue
+	indexes := slices.DeleteFunc(r.table.listUnusedIndexes(), func(index int) bool { return index >= len(r.cells) })
+	if len(indexes) == 0 {
+		return
+	}
+	statistics, creditKind := r.table.getStatistics(), columnFreeText
+	for _, index := range indexes {
+		if creditLabel.MatchString(r.cells[index]) {
+			creditKind = max(creditKind, statistics.directionLabels[index].getColumnKind())
 		}
-		cell, column, statistics := r.cells[index], r.table.getHeaderName(index), r.table.getStatistics()
-		labels := &statistics.directionLabels[index]
+	}
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
+		return creditKind.overridesColumn(statistics.directionLabels[index].getColumnKind())
+	})
+	// A definite debit precedes the doubts of all columns, and disabling CheckDebits does not deposit it.
+	for _, index := range indexes {
+		if statistics.directionLabels[index].isDefiniteDebit(r.cells[index], statistics.hasDebitAmount) {
+			r.rejectColumn("", r.newDebitError(index))
+			return
+		}
+	}
+	for _, index := range indexes {
+		cell, labels := r.cells[index], &statistics.directionLabels[index]
 		// Beside signed amounts, a label contradicts a positive one. It may be a booking text, such as a collected direct debit.
 		switch isDebit := labels.isDebit(cell); {
 		case isDebit && !statistics.hasDebitAmount:
-			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, so it %w", cell, column, errUnskippedDebit))
-		case isDebit || labels.mayBeDebit(cell, statistics.hasDebitAmount):
-			r.failCheck(CheckDebits, "", fmt.Errorf("has %q in column %q, which may mark a debit; delete the row if it is one", cell, column))
+			r.failCheck(CheckDebits, "", r.newDebitError(index))
+		case isDebit || labels.mayBeDebit(cell, statistics.hasDebitAmount, creditKind != columnFreeText):
+			r.failCheck(CheckDebits, "",
+				fmt.Errorf("has %q in column %q, which may mark a debit; delete the row if it is one", cell, r.table.getHeaderName(index)))
 		}
 	}
+}
+
+func (r *row) newDebitError(cellIndex int) error {
+	return fmt.Errorf("has %q in column %q, so it %w", r.cells[cellIndex], r.table.getHeaderName(cellIndex), errUnskippedDebit)
 }

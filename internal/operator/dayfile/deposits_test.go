@@ -71,6 +71,57 @@ func TestUnsignedDebitWithALongOrUnknownLabelIsRefused(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// requireFirstRowOnly expects R-1 as the only deposit of content, whether CheckDebits is enabled or not.
+func requireFirstRowOnly(t *testing.T, content string, ignoredHeaders ...string) {
+	t.Helper()
+	for _, disabledChecks := range [][]Check{nil, {CheckDebits}} {
+		options := ReadOptions{IgnoredHeaders: ignoredHeaders, SkippedCauses: []error{ErrCreditNote}, DisabledChecks: disabledChecks}
+		book, err := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, content))
+		if err != nil || len(book.Obligations) != 1 || book.Obligations[0].ID != "R-1" {
+			t.Errorf("content=%q, disabledChecks=%v: error=%v, expected only the deposit R-1", content, disabledChecks, err)
+		}
+	}
+}
+
+func TestColumnOfDirectionsOverridesFreeText(t *testing.T) {
+	for _, column := range [][3]string{{"Debit/Credit", "Credit", "Debit"}, {"S/H", "H", "S"}, {"Type", "CR", "DR"}, {"Sign", "+", "-"}} {
+		for _, text := range []string{"Debit card refund", "Lastschrift", "Debit", "DB", "Deposit"} {
+			for _, layout := range []string{"%[1]s,%[2]s\n", "%[2]s,%[1]s\n"} {
+				requireFirstRowOnly(t, "id,participant,ledger,amount,"+fmt.Sprintf(layout, "Text", column[0])+
+					"R-1,a,1,100.00,"+fmt.Sprintf(layout, text, column[1])+
+					"R-2,a,1,30.00,"+fmt.Sprintf(layout, "Direct debit Telco", column[2]), "Text", column[0])
+			}
+		}
+	}
+	requireFirstRowOnly(t, "id,participant,ledger,amount,Text,Type\nR-1,a,1,100.00,Debit card refund,Credit\n", "Text", "Type")
+}
+
+func TestNoFlagDepositsADefiniteDebit(t *testing.T) {
+	for _, column := range [][3]string{
+		{"Kind", "Salary", "Debit"}, {"Kind", "C", "D"}, {"D/C", "", "D"}, {"Af Bij", "", "Af"}, {"Debit/Credit", "Paid in", "Paid out"},
+	} {
+		content := fmt.Sprintf("id,participant,ledger,amount,%s\nR-1,a,1,100.00,%s\nR-2,a,1,30.00,%s\n", column[0], column[1], column[2])
+		requireFirstRowOnly(t, content, column[0])
+		_, err := mixedFormat.NewReader(ReadOptions{IgnoredHeaders: column[:1]}).LoadDeposits(writeFile(t, content))
+		if requireErrorContaining(t, err, "--skip credit-notes"); strings.Contains(err.Error(), "--disable-check") {
+			t.Errorf("error=%q offers to disable the check for label=%q", err, column[2])
+		}
+	}
+	// One negative reversal does not make the other amounts signed.
+	for _, header := range []string{"Debit/Credit", "Kind"} {
+		requireFirstRowOnly(t, "id,participant,ledger,amount,"+header+"\nR-1,a,1,100.00,Credit\nR-2,a,1,30.00,Debit\nR-3,a,1,-5.00,Credit\n", header)
+	}
+}
+
+func TestOrdinaryHeadersAndTextsMarkNoDebit(t *testing.T) {
+	for header, text := range map[string]string{
+		"Member's deposit reference": "WIRE-77", "Payer’s credit advice": "WIRE-77", "Reference of deposit(s)": "WIRE-77",
+		"member_s_deposit": "WIRE-77", "Direction": "Received", "Zweck": "Betrag soll Rechnung 7 ausgleichen",
+	} {
+		requireFirstRowOnly(t, fmt.Sprintf("id,participant,ledger,amount,%s\nR-1,a,1,100.00,%s\n", header, text), header)
+	}
+}
+
 func TestSpellingsOfOneIDAreNeverTwoDeposits(t *testing.T) {
 	for _, disabledChecks := range [][]Check{nil, {CheckIDFormat}} {
 		options := ReadOptions{IsImport: true, IgnoredHeaders: []string{"Bank"}, DisabledChecks: disabledChecks}

@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	debitWords  = `debit|débit|debet|dbit|soll|belastung|lastschrift|withdrawal|addebito|débito|debito|outgoing`
+	// debitTerms lacks "soll", which is also a common German verb.
+	debitTerms  = `debit|débit|debet|dbit|belastung|lastschrift|withdrawal|addebito|débito|debito|outgoing`
+	debitWords  = debitTerms + `|soll`
 	debitCodes  = `d|db|dr|deb|s|af|out|uit|rc`
 	creditWords = `credit|crédit|kredit|crdt|haben|gutschrift|deposit|accredito|crédito|credito|incoming|c|cr|cre|k|h|bij|in|rd`
 	debitLabels = `(` + debitWords + `|` + debitCodes + `)`
@@ -21,12 +23,18 @@ var (
 	creditLabel = regexp.MustCompile(`(?i)^(` + creditWords + `|\+)\.?$`)
 	shortCode   = regexp.MustCompile(`^\pL{1,3}\.?$`)
 	// debitText and creditText match a text that suggests a direction, such as "ACH_DEBIT" and "Paid in".
-	debitText  = regexp.MustCompile(`(?i)(^|\PL)(` + debitWords + `|outbound|(paid|money) out)(\PL|$)|^(cargo|ausgang)$`)
-	creditText = regexp.MustCompile(`(?i)(^|\PL)(` + creditWords + `|inbound|eingang|abono)(\PL|$)`)
-	// directionHeader matches "Debit/Credit", "C/D" and "Direction".
-	directionHeader = regexp.MustCompile(
-		`(?i)(^|\PL)(` + debitLabels + `\PL+(` + creditWords + `)|(` + creditWords + `)\PL+` + debitLabels + `|direction)(\PL|$)`)
+	debitText  = regexp.MustCompile(`(?i)(^|\PL)(` + debitTerms + `|outbound|(paid|money) out)(\PL|$)|^(cargo|ausgang)$|^soll[-_]`)
+	creditText = regexp.MustCompile(`(?i)(^|\PL)(` + creditWords + `|inbound|received|eingang|abono)(\PL|$)`)
+	// directionHeader matches "Debit/Credit", "C/D", "Af Bij" and "Direction", but not "Member's deposit" or "Deposit(s)".
+	directionHeader = regexp.MustCompile(`(?i)(^|[^\pL'’])(` + buildLabelPairPattern(`\s*[/|-]\s*`) + `|direction|cdtdbtind)(\PL|$)|` +
+		`^(` + buildLabelPairPattern(`[ _](or[ _])?`) + `)([ _](indicator|ind|code|flag|mark))?$`)
 )
+
+// buildLabelPairPattern returns a pattern for a debit's and a credit's label, in either order, around separator.
+func buildLabelPairPattern(separator string) string {
+	const creditLabels = `(` + creditWords + `)`
+	return debitLabels + separator + creditLabels + `|` + creditLabels + separator + debitLabels
+}
 
 // isDebitAmount is false for the suffix "CR", which marks an incoming payment in a statement.
 func isDebitAmount(amount string) bool {
@@ -54,20 +62,64 @@ func (d *directionLabels) addCell(cell string) {
 	}
 }
 
+// columnKind orders columns by the certainty that they give each row's direction.
+type columnKind int
+
+const (
+	columnFreeText columnKind = iota
+	// A columnOneDirection has only credit labels or only debit labels, so it may hold something else, such as a bank's code.
+	columnOneDirection
+	columnBothDirections
+	columnWithDirectionHeader
+)
+
+// overridesColumn reports whether a credit label in a column of kind k voids the row's cell in a column of kind other.
+func (k columnKind) overridesColumn(other columnKind) bool {
+	return k == columnWithDirectionHeader && other != k || k == columnBothDirections && other == columnFreeText
+}
+
+func (d *directionLabels) isDirectionColumn() bool {
+	return d.otherCount == 0 || d.creditCount > 0 && d.creditCount+d.debitCount > d.otherCount
+}
+
+func (d *directionLabels) getColumnKind() columnKind {
+	switch {
+	case d.hasDirectionHeader:
+		return columnWithDirectionHeader
+	case !d.isDirectionColumn():
+		return columnFreeText
+	case d.creditCount > 0 && d.debitCount > 0 || d.hasPlusSign:
+		return columnBothDirections
+	}
+	return columnOneDirection
+}
+
 // isDebit reports whether cell of this column marks a debit.
 func (d *directionLabels) isDebit(cell string) bool {
-	isDirectionColumn := d.otherCount == 0 || d.creditCount > 0 && d.creditCount+d.debitCount > d.otherCount
-	return debitWord.MatchString(cell) || isDirectionColumn && debitCode.MatchString(cell) || d.hasPlusSign && isMinusSign(cell)
+	return debitWord.MatchString(cell) || d.isDirectionColumn() && debitCode.MatchString(cell) || d.hasPlusSign && isMinusSign(cell)
+}
+
+// isDefiniteDebit reports whether cell marks a debit and has no other plausible reading.
+func (d *directionLabels) isDefiniteDebit(cell string, hasSignedAmounts bool) bool {
+	// "Lastschrift" is also the booking text of a collected direct debit, which is a credit.
+	isBookingText := strings.EqualFold(cell, "lastschrift")
+	switch {
+	case d.hasDirectionHeader:
+		return d.isDebit(cell) || debitCode.MatchString(cell) || !hasSignedAmounts && debitText.MatchString(cell) && !creditText.MatchString(cell)
+	case hasSignedAmounts:
+		return d.otherCount == 0 && d.creditCount > 0 && d.debitCount > 0 && d.isDebit(cell) && !isBookingText
+	}
+	return d.isDebit(cell) && (d.creditCount > 0 || debitWord.MatchString(cell) && !isBookingText)
 }
 
 // mayBeDebit is true for a debitCode among other values, unless only the amounts' signs give the direction, and for an
 // unknown value in a column of which at least half are labels. Beside signed amounts, a longer one is a booking text.
-// Without them, it is also true for a debitText, and under a directionHeader for every text but a creditText.
-func (d *directionLabels) mayBeDebit(cell string, hasSignedAmounts bool) bool {
+// Without them, it is also true for a debitText unless hasCreditLabel, and under a directionHeader for every text but a creditText.
+func (d *directionLabels) mayBeDebit(cell string, hasSignedAmounts, hasCreditLabel bool) bool {
 	if debitCode.MatchString(cell) {
 		return d.creditCount > 0 || !hasSignedAmounts
 	}
-	if !hasSignedAmounts && (debitText.MatchString(cell) ||
+	if !hasSignedAmounts && (!hasCreditLabel && debitText.MatchString(cell) ||
 		d.hasDirectionHeader && strings.ContainsFunc(cell, unicode.IsLetter) && !creditText.MatchString(cell)) {
 		return true
 	}

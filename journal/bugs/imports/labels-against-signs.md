@@ -8,6 +8,10 @@
 
 **Fix.** Beside signed amounts, a debit label on a positive one is refused as ambiguous, which `--skip` does not cover. Without signs, so is a text with a debit word, and an unknown text under a header that names a direction.
 
-**Cost.** A file of credits with "direct debit" in an ignored column needs `--disable-check debits`. Unknown labels under an unknown header still pass.
+**Regressions of the first fix**, found by a second independent test. `Direct debit Telco` or `Debit card refund` in a description refused a statement with a complete `Debit/Credit` column, because the first column's doubt preceded the label. The advised `--disable-check debits` then deposited every debit. The header `Member's deposit reference` counted as S(oll) and "deposit", because any non-letter separated the labels.
 
-**Test.** `TestDebitLabelOfAPositiveSignedAmountIsNotSkipped`, `TestUnsignedDebitWithALongOrUnknownLabelIsRefused`.
+Now a definite debit in any column comes first, and no flag deposits it. A credit label in a column of directions overrides free text. A header's labels need `/`, `-` or `|` between them, or must be the whole header. `Received` is a credit, and the verb `soll` in a text is no debit.
+
+**Cost.** A file of credits with "direct debit" in an ignored column, and no labels, needs `--disable-check debits`. A column in which `Debit` means something else must be deleted. Unknown labels under an unknown header still pass. Time was not measured: each ignored cell gets a few more pattern matches.
+
+**Test.** `TestDebitLabelOfAPositiveSignedAmountIsNotSkipped`, `TestUnsignedDebitWithALongOrUnknownLabelIsRefused`, `TestColumnOfDirectionsOverridesFreeText`, `TestNoFlagDepositsADefiniteDebit`, `TestOrdinaryHeadersAndTextsMarkNoDebit`.
