@@ -20,7 +20,8 @@ With a ledger and the shard 13 s behind, two rounds of `complete-legs` completed
 
 But the default restore then had every open bug of an accepted loss. Two independent tests ran 22 such restores under load, and some scripts:
 
-- One restore, with two ledgers and the shard behind, left 7 legs `DEBT_LOST` and **4 cycles split**. That was not diagnosed. It resembles the [repeated hold](../recovery/repetition-overtakes-a-waiting-write.md#still-open).
+- One restore, with two ledgers and the shard behind, left 7 legs `DEBT_LOST` and **4 cycles split**. Three of nine repetitions ended so: one by the known [repeated hold](../recovery/repetition-overtakes-a-waiting-write.md#still-open), one probably by a wrong guess of a debt, and one for an unknown reason.
+  `accept-loss` of the same groups probably has the same result, which was not run.
 - A cycle with legs only on the earlier ledgers was undone, but the shard's later copy answered `SETTLED`, also to a repeated submission or move: 11 of 194 cycles after a detachment of 8 s. No group has its secret.
 - The completion [copied an old escrow cap](../recovery/control-from-an-earlier-copy.md) to an intact ledger.
 - Each audit of the period failed, and a paying close waited up to 181 s.
