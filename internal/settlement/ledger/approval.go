@@ -51,7 +51,7 @@ func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.Batc
 			l.addUndecidedWrite(undecided, command)
 		}
 	}()
-	approval, isOvertaking := l.describeLargeWrite(command), undecided.isOvertakenBy(command)
+	approval, isOvertaking := l.describeLargeWrite(command), l.overtakesUndecidedWrite(undecided, command)
 	if rejection := cmp.Or(command.Rejection, command.GetPost().GetRejection()); rejection != nil {
 		approval = nil
 		// The gateway marks a write that names the member that an earlier deposit's approval will add.

@@ -3,12 +3,25 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// writeSubject is a debt, a trade, or without an ID the funds of a participant.
-type writeSubject struct{ participant, counterparty, id string }
+// writeSubject is a debt, a trade, or without an ID the funds of a participant. With accountUse it is the existence of the
+// participant's account.
+type writeSubject struct {
+	participant, counterparty, id string
+	accountUse                    accountUse
+}
+
+// accountUse is what a write does with a missing account. Writes with opposite uses of one account do not commute.
+type accountUse int8
+
+const (
+	accountOpened   accountUse = 1
+	accountRequired            = -accountOpened
+)
 
 // undecidedWrites has what the writes of an ordered batch that await an approval will change. A later write that depends on
 // one of them must not overtake it, while the others apply, so that one large item does not stop a batch.
@@ -18,7 +31,7 @@ type undecidedWrites map[writeSubject]string
 // getWriteSubjects returns what the result of command depends on, and what else it changes. Either may be zero.
 func getWriteSubjects(command *pb.LedgerCommand) (read [2]writeSubject, credited writeSubject) {
 	getTrade := func(party, counterparty, id string) writeSubject {
-		return writeSubject{min(party, counterparty), max(party, counterparty), id}
+		return writeSubject{participant: min(party, counterparty), counterparty: max(party, counterparty), id: id}
 	}
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
@@ -48,6 +61,30 @@ func getWriteSubjects(command *pb.LedgerCommand) (read [2]writeSubject, credited
 	return read, credited
 }
 
+// listMissingAccounts returns the accounts that command opens or requires, and that do not exist.
+func (l *Ledger) listMissingAccounts(command *pb.LedgerCommand) (subjects []writeSubject) {
+	var names [2]string
+	use := accountOpened
+	switch kind := command.Kind.(type) {
+	case *pb.LedgerCommand_Post:
+		names = [2]string{kind.Post.Debtor, kind.Post.Creditor}
+	case *pb.LedgerCommand_UpdateSettings:
+		names[0] = kind.UpdateSettings.Participant
+	case *pb.LedgerCommand_PostTrade:
+		names = [2]string{kind.PostTrade.Party, kind.PostTrade.Counterparty}
+	case *pb.LedgerCommand_Transfer:
+		if names[0] = kind.Transfer.Payee; kind.Transfer.Payer != swap.Issuer {
+			use = accountRequired
+		}
+	}
+	for _, name := range names {
+		if name != "" && name != swap.Issuer && l.accounts.FindNumber(name) == compact.None {
+			subjects = append(subjects, writeSubject{participant: name, accountUse: use})
+		}
+	}
+	return subjects
+}
+
 // addUndecidedWrite takes a command that has not applied. It does nothing if u is nil.
 func (l *Ledger) addUndecidedWrite(u undecidedWrites, command *pb.LedgerCommand) {
 	if u == nil {
@@ -63,9 +100,22 @@ func (l *Ledger) addUndecidedWrite(u undecidedWrites, command *pb.LedgerCommand)
 			u[subject] = cmp.Or(u[subject], command.GetPost().GetCreditor())
 		}
 	}
+	for _, subject := range l.listMissingAccounts(command) {
+		u[subject] = ""
+	}
 }
 
-func (u undecidedWrites) isOvertakenBy(command *pb.LedgerCommand) bool {
+// overtakesUndecidedWrite reports whether command must wait for one of u.
+func (l *Ledger) overtakesUndecidedWrite(u undecidedWrites, command *pb.LedgerCommand) bool {
+	if len(u) == 0 {
+		return false
+	}
+	for _, subject := range l.listMissingAccounts(command) {
+		subject.accountUse = -subject.accountUse
+		if _, hasOpposite := u[subject]; hasOpposite {
+			return true
+		}
+	}
 	read, _ := getWriteSubjects(command)
 	_, hasFirst := u[read[0]]
 	_, hasSecond := u[read[1]]

@@ -114,6 +114,46 @@ func TestIndependentItemsDoNotWaitForTheMemberThatAnApprovalAdds(t *testing.T) {
 	f.ApplyWrites(t, writes...)
 }
 
+func TestBatchKeepsItsOrderAroundAMissingAccount(t *testing.T) {
+	t.Parallel()
+	f := startApprovalFixture(t)
+	f.AddMembers(t, "payer", "bob", "carol", "dave")
+	f.ApplyWrites(t, apitest.NewDeposit(2, "payer", "funds", 50), apitest.NewDeposit(1, "payer", "funds", 50))
+	const success, pending = pb.ErrorCode(0), codeApprovalPending
+	for _, testCase := range []struct {
+		name                    string
+		writes                  []*pb.Write
+		firstCodes, repeatCodes []pb.ErrorCode
+	}{{
+		"transfer after a deposit",
+		[]*pb.Write{apitest.NewDeposit(2, "erin", "erin", 500), newTransferTo(2, "erin"), apitest.NewPost(2, "dave", "erin", "bob", 5)},
+		[]pb.ErrorCode{pending, pending, success}, []pb.ErrorCode{success, success, success},
+	}, {
+		"transfer after a held post",
+		[]*pb.Write{apitest.NewDeposit(2, "frank", "frank", 500), apitest.NewPost(1, "bob", "frank", "frank", 5), newTransferTo(1, "frank")},
+		[]pb.ErrorCode{pending, pending, pending}, []pb.ErrorCode{success, success, success},
+	}, {
+		"post before a small deposit",
+		[]*pb.Write{apitest.NewDeposit(2, "grace", "grace", 500), apitest.NewPost(2, "bob", "grace", "grace", 5), apitest.NewDeposit(2, "grace", "small", 1)},
+		[]pb.ErrorCode{pending, pending, success}, []pb.ErrorCode{success, success, success},
+	}, {
+		"post after a held transfer",
+		[]*pb.Write{apitest.NewDeposit(2, "payer", "payer", 500), newTransferTo(2, "carol"), apitest.NewPost(2, "dave", "carol", "carol", 5)},
+		[]pb.ErrorCode{pending, pending, pending}, []pb.ErrorCode{success, apierror.NotFound, success},
+	}} {
+		for _, expectedCodes := range [][]pb.ErrorCode{testCase.firstCodes, testCase.repeatCodes} {
+			response, err := f.Operator.WriteBatch(apitest.NewTestContext(t), &pb.WriteBatchRequest{Writes: testCase.writes})
+			require.NoError(t, err)
+			for index, expectedCode := range expectedCodes {
+				if err := response.Results[index].Error; err.GetCode() != expectedCode {
+					t.Errorf("%s: index=%d has error={%v}, expected code=%s", testCase.name, index, err, expectedCode)
+				}
+			}
+			f.decideAll(pb.ApprovalApproved)
+		}
+	}
+}
+
 func TestVaultWhoseBindingIsPendingBacksNoOtherLedger(t *testing.T) {
 	t.Parallel()
 	f, ctx := startApprovalFixture(t), apitest.NewTestContext(t)

@@ -30,6 +30,18 @@ type deferredWrite struct {
 	rejection *pb.Error
 	// earlyErrors has the result of each of references that checkEarlyReferences has resolved and cleared.
 	earlyErrors [2]*pb.Error
+	// earlyNames has the names of those references.
+	earlyNames [2]string
+}
+
+// hasRefusedName reports whether a reference of w to one of names has an error.
+func (w *deferredWrite) hasRefusedName(names map[string]bool, checkMember func(members.Reference) *pb.Error) bool {
+	for index, reference := range w.references {
+		if names[reference.Name] && checkMember(reference) != nil || names[w.earlyNames[index]] && w.earlyErrors[index] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // getMemberReferences returns the names that write can give an account or funds. Unused elements are zero.
@@ -89,9 +101,7 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	for _, write := range p.deferred {
 		if transfer := write.command.GetTransfer(); p.isOrdered && transfer != nil && write.command.NeedsApproval && write.rejection == nil {
 			awaitedNames[transfer.Payee] = true
-		} else if refusals[write.ledger-1] == nil && slices.ContainsFunc(write.references[:], func(reference members.Reference) bool {
-			return awaitedNames[reference.Name] && checkMember(reference) != nil
-		}) {
+		} else if refusals[write.ledger-1] == nil && write.hasRefusedName(awaitedNames, checkMember) {
 			pending := pb.NewError(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
 				"a write of the batch names a member that the approval of an earlier deposit will add, so repeat it after the decision")
 			// The ledger knows which later writes depend on this one, but an older version would store pending as a verdict.

@@ -20,6 +20,7 @@ func (p *writePlan) checkEarlyReferences(ctx context.Context) additionOrder {
 	checkMember := p.service.members.ResolveMembers(ctx, lookups)
 	for _, early := range order.earlyReferences {
 		early.write.earlyErrors[early.index] = checkMember(early.reference)
+		early.write.earlyNames[early.index] = early.reference.Name
 	}
 	return order
 }
