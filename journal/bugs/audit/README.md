@@ -15,6 +15,7 @@
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)
 - [The audit missed late duplicates, and the digests omitted members and revocations](audit-windows.md)
+- [An audit's default period expired while it waited for a ledger](default-period-expires-during-outage.md)
 - [The audit trusted `history_retention` after it had been raised](raised-retention.md) (known issue)
 - [A replay's balances were one minor unit below its legs](replay-files-disagree.md)
 - [A replay passed although a ledger was destroyed](replay-passes-wiped-ledger.md)

@@ -24,11 +24,18 @@ const dayListTimeout = 5 * time.Second
 
 // FindDefaultSinceMS returns the lowest audit.Config.SinceMS whose history expires during an audit only if a day closes.
 // If a group does not answer within timeout, it returns findRetentionSinceMS with isFallback, and the audit may pass only
-// after CheckOmittedHistory.
+// after CheckOmittedHistory. nowMS is the time of the call; the result allows for the history that expires until the audit starts.
 func FindDefaultSinceMS(
 	ctx context.Context, api *client.Client, network *pb.Network, nowMS int64, timeout time.Duration,
 ) (sinceMS int64, isFallback bool) {
-	retentionSinceMS := findRetentionSinceMS(ctx, api, network, nowMS)
+	calledAt := time.Now()
+	initialSinceMS := findRetentionSinceMS(ctx, api, network, nowMS)
+	// A Follower waits as long for the status, in observeUpgrades, before it reads any stream.
+	statusWaitMS := time.Since(calledAt).Milliseconds()
+	getRetentionSinceMS := func() int64 {
+		currentMS := nowMS + time.Since(calledAt).Milliseconds()
+		return max(initialSinceMS, min(currentMS, GetEarliestSinceMS(network, currentMS+statusWaitMS)))
+	}
 	listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 	defer cancel()
 	closedDay, hasDays, err := findExpirableDay(listContext, api)
@@ -36,14 +43,14 @@ func FindDefaultSinceMS(
 	for _, ledger := range closedDay.GetLedgers() {
 		openDaySinceMS = max(openDaySinceMS, ledger.CutOffAtMs+1+getLeadMS(network))
 	}
-	if err != nil || !hasDays || openDaySinceMS >= retentionSinceMS {
+	if retentionSinceMS := getRetentionSinceMS(); err != nil || !hasDays || openDaySinceMS >= retentionSinceMS {
 		return retentionSinceMS, err != nil
 	}
 	completeSinceMS, err := FindCompleteSinceMS(ctx, api, network, timeout)
 	if err != nil {
-		return retentionSinceMS, true
+		return getRetentionSinceMS(), true
 	}
-	return min(retentionSinceMS, max(openDaySinceMS, completeSinceMS)), false
+	return min(getRetentionSinceMS(), max(openDaySinceMS, completeSinceMS)), false
 }
 
 // findRetentionSinceMS is GetEarliestSinceMS, raised to the horizon of each group that answers. It leaves any other group,

@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -111,6 +112,22 @@ func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 	closeDay(t, api, 1)
 	waitForExpiry(t, api, startMS)
 	waitForCompleteSince(t, api, network, startMS+shortLeadMS)
+}
+
+func TestDefaultPeriodAllowsForTheWaitForAnUnreachableLedger(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, "finder_count=0", "replica_count=1")
+	api := cluster.NewOperatorClient()
+	network, err := api.GetNetwork(t.Context(), &pb.GetNetworkRequest{})
+	require.NoError(t, err)
+	defer cluster.StopProcess(config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}, false)()
+	// The list of days fails only at its timeout.
+	const minWaitMS = 5000
+	nowMS := time.Now().UnixMilli()
+	sinceMS, isFallback := live.FindDefaultSinceMS(t.Context(), api, network, nowMS, 0)
+	if minimumMS := live.GetEarliestSinceMS(network, nowMS+minWaitMS); sinceMS < minimumMS || !isFallback {
+		t.Errorf("since_ms=%d with is_fallback=%t, expected at least %d and true", sinceMS, isFallback, minimumMS)
+	}
 }
 
 // See journal/bugs/audit/audit-refuses-open-day.md.
