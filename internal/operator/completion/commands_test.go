@@ -119,6 +119,26 @@ func TestCompletionTakesNoControlFromAnEarlierCopy(t *testing.T) {
 	}
 }
 
+func TestCompletionTakesAControlThatFollowsAnotherLedgersLoss(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.depositFunds(1, "alice", amount)
+	earlier := f.createBackup()
+	// The copies' times differ by more than the age of an idle ledger's last entry.
+	time.Sleep(5 * time.Second)
+	f.depositFunds(1, "alice", amount)
+	later := f.createBackup()
+	f.wipeNodes("archive-1", "ledger/2")
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "ledger-2", "--backup", earlier))
+	_, err := f.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{RequestId: "cap", Participant: "alice", EscrowCap: new(int64(10))})
+	require.NoError(t, err)
+	f.wipeNodes("archive-1", "ledger/1")
+	require.NoError(t, f.runCommand("cluster", "accept-loss", "ledger-1", "--backup", later))
+	if account, err := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}); account.GetEscrowCap() != 10 {
+		t.Errorf("account={%v} and err=%v, expected escrow_cap=10", account, err)
+	}
+}
+
 func TestAddedLedgerThatContinuesEmptyInheritsItsControlsAgain(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -23,13 +23,13 @@ func (c *completer) restoreControls(ctx context.Context, settings config.Setting
 		return nil, err
 	}
 	for _, source := range sources {
-		members, err := c.listConfiguredMembers(ctx, source, c.lossEndMS+c.clockDistanceMS)
+		members, err := c.listConfiguredMembers(ctx, source.ledger, source.fromMS, c.lossEndMS+c.clockDistanceMS)
 		if err != nil {
 			return nil, err
 		}
-		from, to := settings.GetLedger(source.Number), settings.GetLedger(c.target.Number)
+		from, to := settings.GetLedger(source.ledger.Number), settings.GetLedger(c.target.Number)
 		for _, member := range members {
-			account, err := readAccount(ctx, source, member)
+			account, err := readAccount(ctx, source.ledger, member)
 			if err != nil {
 				return nil, err
 			}
@@ -54,34 +54,46 @@ func (c *completer) restoreControls(ctx context.Context, settings config.Setting
 	return restored, nil
 }
 
-// listControlSources returns the other ledgers, except those that have lost more of the interval of the ledger's last loss.
-// The one with the latest copy is last.
-func (c *completer) listControlSources(ctx context.Context) ([]*groupclient.Ledger, error) {
+// controlSource is another ledger, whose actions from fromMS on the ledger may have lost.
+type controlSource struct {
+	ledger     *groupclient.Ledger
+	fromMS     int64
+	startAgeMS int64
+}
+
+// listControlSources returns the other ledgers, with the latest copy last. Of one that has lost more of the interval
+// of the ledger's last loss, only the actions after its own loss count.
+func (c *completer) listControlSources(ctx context.Context) (sources []controlSource, err error) {
 	ages := concurrent.MapItems(c.ledgers, func(ledger *groupclient.Ledger) lossAge { return readLossAge(ctx, ledger) })
 	own := ages[c.target.Number-1]
 	for index, age := range ages {
 		if age.err != nil {
 			return nil, age.err
 		}
-		if age.endMS > own.startMS {
-			// That loss had ended before the ledger's began.
-			ages[index] = lossAge{}
+		source := controlSource{ledger: c.ledgers[index], fromMS: c.getEarliestLostTime()}
+		// A loss that had ended before the ledger's began does not matter.
+		if age.endMS <= own.startMS {
+			source.startAgeMS = age.startMS
+		}
+		if source.startAgeMS > own.startMS {
+			source.fromMS = age.timeMS - age.endMS
+		}
+		if source.ledger != c.target && source.fromMS < c.lossEndMS+c.clockDistanceMS {
+			sources = append(sources, source)
 		}
 	}
-	getStartAgeMS := func(ledger *groupclient.Ledger) int64 { return ages[ledger.Number-1].startMS }
-	sources := slices.DeleteFunc(slices.Clone(c.ledgers), func(ledger *groupclient.Ledger) bool {
-		return ledger == c.target || getStartAgeMS(ledger) > own.startMS
-	})
-	slices.SortStableFunc(sources, func(left, right *groupclient.Ledger) int {
-		return cmp.Compare(getStartAgeMS(right), getStartAgeMS(left))
-	})
+	slices.SortStableFunc(sources, func(left, right controlSource) int { return cmp.Compare(right.startAgeMS, left.startAgeMS) })
 	return sources, nil
 }
 
-// lossAge has the time since the start and the end of a ledger's last loss, which the clocks' skew does not affect. It is zero without a loss.
+// getEarliestLostTime returns the start of the loss on the slowest clock of another ledger.
+func (c *completer) getEarliestLostTime() int64 { return max(c.lossStartMS-c.clockDistanceMS, 0) }
+
+// lossAge has the time from the start and the end of a ledger's last loss until its time timeMS, which the clocks' skew
+// does not affect. It is zero without a loss.
 type lossAge struct {
-	startMS, endMS int64
-	err            error
+	startMS, endMS, timeMS int64
+	err                    error
 }
 
 func readLossAge(ctx context.Context, ledger *groupclient.Ledger) lossAge {
@@ -90,7 +102,7 @@ func readLossAge(ctx context.Context, ledger *groupclient.Ledger) lossAge {
 		return lossAge{err: err}
 	}
 	last := slices.MaxFunc(losses, func(left, right *pb.AcceptedLoss) int { return cmp.Compare(left.EndMs, right.EndMs) })
-	return lossAge{startMS: timeMS - last.StartMs, endMS: timeMS - last.EndMs}
+	return lossAge{startMS: timeMS - last.StartMs, endMS: timeMS - last.EndMs, timeMS: timeMS}
 }
 
 // addRestrictions takes the controls that account has for all ledgers. account may be nil.
@@ -123,10 +135,9 @@ func (c *completer) applyRestrictions(ctx context.Context, change *pb.ConfigureA
 	return results[0].Error == nil && !results[0].Duplicate, nil
 }
 
-// listConfiguredMembers returns, once each, the members whose account on source an operator has configured from the start
-// of the loss until untilMS. With untilMS=0, the interval has no end.
-func (c *completer) listConfiguredMembers(ctx context.Context, source *groupclient.Ledger, untilMS int64) (members []string, err error) {
-	fromMS := max(c.lossStartMS-c.clockDistanceMS, 0)
+// listConfiguredMembers returns, once each, the members whose account on source an operator has configured from fromMS
+// until untilMS. With untilMS=0, the interval has no end.
+func (c *completer) listConfiguredMembers(ctx context.Context, source *groupclient.Ledger, fromMS, untilMS int64) (members []string, err error) {
 	query := &pb.OperatorActionsQuery{Filter: &pb.ListOperatorActionsRequest{
 		Kind: pb.ActionKind_ACTION_KIND_CONFIGURE, FromMs: fromMS, UntilMs: untilMS, Limit: pageSize,
 	}}

@@ -67,7 +67,7 @@ func (c *completer) guessParties(ctx context.Context, lost []*lostCycle) error {
 	}
 	s.isConfigured = map[string]bool{}
 	for _, source := range c.ledgers {
-		members, err := c.listConfiguredMembers(ctx, source, 0)
+		members, err := c.listConfiguredMembers(ctx, source, c.getEarliestLostTime(), 0)
 		if err != nil {
 			return err
 		}

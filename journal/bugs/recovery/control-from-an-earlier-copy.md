@@ -6,8 +6,9 @@
 
 **Cause.** The completion restores a ledger's lost controls from the other ledgers, and took each of them for newer.
 
-**Fix.** It skips a ledger whose overlapping loss began earlier, to within about a second, and takes the latest copy last.
+**Fix.** Of a ledger whose overlapping loss began earlier, to within about a second, it reads only the actions after that loss. It takes the latest copy last.
+The first version skipped such a ledger altogether, and another independent test showed that a suspension from after its loss was then not restored.
 
 **Cost.** One status query of each ledger for each completion.
 
-**Test.** `TestCompletionTakesNoControlFromAnEarlierCopy`.
+**Tests.** `TestCompletionTakesNoControlFromAnEarlierCopy`, `TestCompletionTakesAControlThatFollowsAnotherLedgersLoss`.
