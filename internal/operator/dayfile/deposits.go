@@ -42,21 +42,29 @@ func (r *row) rejectDebit() {
 	if len(indexes) == 0 {
 		return
 	}
-	statistics, creditKind := r.table.getStatistics(), columnFreeText
+	statistics := r.table.getStatistics()
+	getKind := func(index int) columnKind { return statistics.directionLabels[index].getColumnKind() }
+	isBalance := func(index int) bool { return statistics.directionLabels[index].hasBalanceHeader }
+	creditIndex := -1
 	for _, index := range indexes {
-		if creditLabel.MatchString(r.cells[index]) {
-			creditKind = max(creditKind, statistics.directionLabels[index].getColumnKind())
+		if creditLabel.MatchString(r.cells[index]) && getKind(index) == columnDirections && !isBalance(index) {
+			creditIndex = index
 		}
 	}
-	indexes = slices.DeleteFunc(indexes, func(index int) bool {
-		return creditKind.overridesColumn(statistics.directionLabels[index].getColumnKind())
-	})
+	if creditIndex >= 0 {
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return getKind(index) == columnFreeText || isBalance(index) })
+	}
 	// A definite debit precedes the doubts of all columns, and disabling CheckDebits does not deposit it.
 	for _, index := range indexes {
-		if statistics.directionLabels[index].isDefiniteDebit(r.cells[index], statistics.hasDebitAmount) {
-			r.rejectColumn("", r.newDebitError(index))
-			return
+		if !statistics.directionLabels[index].isDefiniteDebit(r.cells[index], statistics.hasDebitAmount) {
+			continue
 		}
+		if creditIndex >= 0 {
+			r.rejectColumn("", fmt.Errorf("has %q in column %q and %q in column %q, which disagree about its direction; delete the column that means something else",
+				r.cells[creditIndex], r.table.getHeaderName(creditIndex), r.cells[index], r.table.getHeaderName(index)))
+		}
+		r.rejectColumn("", r.newDebitError(index))
+		return
 	}
 	for _, index := range indexes {
 		cell, labels := r.cells[index], &statistics.directionLabels[index]
@@ -64,7 +72,7 @@ func (r *row) rejectDebit() {
 		switch isDebit := labels.isDebit(cell); {
 		case isDebit && !statistics.hasDebitAmount:
 			r.failCheck(CheckDebits, "", r.newDebitError(index))
-		case isDebit || labels.mayBeDebit(cell, statistics.hasDebitAmount, creditKind != columnFreeText):
+		case isDebit || labels.mayBeDebit(cell, statistics.hasDebitAmount, creditIndex >= 0):
 			r.failCheck(CheckDebits, "",
 				fmt.Errorf("has %q in column %q, which may mark a debit; delete the row if it is one", cell, r.table.getHeaderName(index)))
 		}

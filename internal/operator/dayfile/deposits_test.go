@@ -93,7 +93,32 @@ func TestColumnOfDirectionsOverridesFreeText(t *testing.T) {
 			}
 		}
 	}
-	requireFirstRowOnly(t, "id,participant,ledger,amount,Text,Type\nR-1,a,1,100.00,Debit card refund,Credit\n", "Text", "Type")
+	requireFirstRowOnly(t, "id,participant,ledger,amount,Text,D/C\nR-1,a,1,100.00,Debit card refund,Credit\n", "Text", "D/C")
+}
+
+func TestDirectionOfTheBalanceIsNotTheRows(t *testing.T) {
+	for _, header := range []string{"Balance Dr/Cr", "Saldo S/H"} {
+		for _, label := range []string{"CR", "DR"} {
+			content := fmt.Sprintf("id,participant,ledger,amount,Type,%s\nR-1,a,1,100.00,CR,%[2]s\nR-2,a,1,30.00,DR,%[2]s\n", header, label)
+			requireFirstRowOnly(t, content, "Type", header)
+		}
+	}
+}
+
+func TestNoOtherColumnHidesADebit(t *testing.T) {
+	for _, testCase := range [][5]string{
+		{"Dr/Cr", "CR", "CR", "DR", `disagree about its direction`},
+		{"Dr/Cr", "DR", "CR", "DR", `disagree about its direction`},
+		{"Balance Dr/Cr", "CR", "ACH_CREDIT", "ACH_DEBIT", `may mark a debit`},
+		{"Status", "C", "ACH_CREDIT", "ACH_DEBIT", `may mark a debit`},
+		{"Account type", "Deposit", "Paid in", "Paid out", `may mark a debit`},
+	} {
+		content := fmt.Sprintf("id,participant,ledger,amount,%s,Type\nR-1,a,1,100.00,%s,%s\nR-2,a,1,30.00,%[2]s,%[4]s\n",
+			testCase[0], testCase[1], testCase[2], testCase[3])
+		options := ReadOptions{IgnoredHeaders: []string{testCase[0], "Type"}, SkippedCauses: []error{ErrCreditNote}}
+		_, err := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, content))
+		requireErrorContaining(t, err, testCase[4])
+	}
 }
 
 func TestNoFlagDepositsADefiniteDebit(t *testing.T) {

@@ -28,6 +28,8 @@ var (
 	// directionHeader matches "Debit/Credit", "C/D", "Af Bij" and "Direction", but not "Member's deposit" or "Deposit(s)".
 	directionHeader = regexp.MustCompile(`(?i)(^|[^\pL'’])(` + buildLabelPairPattern(`\s*[/|-]\s*`) + `|direction|cdtdbtind)(\PL|$)|` +
 		`^(` + buildLabelPairPattern(`[ _](or[ _])?`) + `)([ _](indicator|ind|code|flag|mark))?$`)
+	// balanceHeader matches a column whose labels may give the sign of the running balance, and so prove no credit.
+	balanceHeader = regexp.MustCompile(`(?i)balance|saldo|solde`)
 )
 
 // buildLabelPairPattern returns a pattern for a debit's and a credit's label, in either order, around separator.
@@ -45,6 +47,7 @@ func isDebitAmount(amount string) bool {
 type directionLabels struct {
 	creditCount, debitCount, otherCount int
 	hasPlusSign, hasDirectionHeader     bool
+	hasBalanceHeader                    bool
 }
 
 func isMinusSign(cell string) bool { return cell == "-" || cell == "−" }
@@ -69,14 +72,9 @@ const (
 	columnFreeText columnKind = iota
 	// A columnOneDirection has only credit labels or only debit labels, so it may hold something else, such as a bank's code.
 	columnOneDirection
-	columnBothDirections
-	columnWithDirectionHeader
+	// columnDirections has a directionHeader, or labels of both directions.
+	columnDirections
 )
-
-// overridesColumn reports whether a credit label in a column of kind k voids the row's cell in a column of kind other.
-func (k columnKind) overridesColumn(other columnKind) bool {
-	return k == columnWithDirectionHeader && other != k || k == columnBothDirections && other == columnFreeText
-}
 
 func (d *directionLabels) isDirectionColumn() bool {
 	return d.otherCount == 0 || d.creditCount > 0 && d.creditCount+d.debitCount > d.otherCount
@@ -85,11 +83,11 @@ func (d *directionLabels) isDirectionColumn() bool {
 func (d *directionLabels) getColumnKind() columnKind {
 	switch {
 	case d.hasDirectionHeader:
-		return columnWithDirectionHeader
+		return columnDirections
 	case !d.isDirectionColumn():
 		return columnFreeText
 	case d.creditCount > 0 && d.debitCount > 0 || d.hasPlusSign:
-		return columnBothDirections
+		return columnDirections
 	}
 	return columnOneDirection
 }

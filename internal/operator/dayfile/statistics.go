@@ -35,6 +35,7 @@ func (t *table) collectStatistics() *statistics {
 	}
 	for index, name := range t.header {
 		result.directionLabels[index].hasDirectionHeader = t.schema.hasDirections && directionHeader.MatchString(name)
+		result.directionLabels[index].hasBalanceHeader = balanceHeader.MatchString(name)
 	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
