@@ -62,5 +62,5 @@ So a smaller original does not count if the file has an intact neighbour, which 
 
 - A date has too many originals to list, in formats that depend on the locale. So have a rounded number of 18 or more digits (1,499 and more), and one that has also lost leading zeros.
   The reader refuses rounded numbers only if the file has no intact one.
-- An ID that was rounded up passes if an intact neighbour was added to its file afterwards.
+- An ID that was rounded up passes if an intact neighbour was added to its file afterwards. So does a truncated one whose equal predecessor exists, because the ledger returns only the smallest original.
 - A deposit has no query, and its ledger does not see the file. The same rule there would refuse an ordinary statement that lists equal deposits in descending order, so deposits' originals are not looked up.
