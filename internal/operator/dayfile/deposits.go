@@ -52,7 +52,9 @@ func (r *row) rejectDebit() {
 		}
 	}
 	if creditIndex >= 0 {
-		indexes = slices.DeleteFunc(indexes, func(index int) bool { return getKind(index) == columnFreeText || isBalance(index) })
+		indexes = slices.DeleteFunc(indexes, func(index int) bool {
+			return getKind(index) == columnFreeText && !isExactDebitWord(r.cells[index]) || isBalance(index)
+		})
 	}
 	// A definite debit precedes the doubts of all columns, and disabling CheckDebits does not deposit it.
 	for _, index := range indexes {

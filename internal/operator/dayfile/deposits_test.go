@@ -85,7 +85,7 @@ func requireFirstRowOnly(t *testing.T, content string, ignoredHeaders ...string)
 
 func TestColumnOfDirectionsOverridesFreeText(t *testing.T) {
 	for _, column := range [][3]string{{"Debit/Credit", "Credit", "Debit"}, {"S/H", "H", "S"}, {"Type", "CR", "DR"}, {"Sign", "+", "-"}} {
-		for _, text := range []string{"Debit card refund", "Lastschrift", "Debit", "DB", "Deposit"} {
+		for _, text := range []string{"Debit card refund", "Lastschrift", "DB", "Deposit"} {
 			for _, layout := range []string{"%[1]s,%[2]s\n", "%[2]s,%[1]s\n"} {
 				requireFirstRowOnly(t, "id,participant,ledger,amount,"+fmt.Sprintf(layout, "Text", column[0])+
 					"R-1,a,1,100.00,"+fmt.Sprintf(layout, text, column[1])+
@@ -110,6 +110,8 @@ func TestNoOtherColumnHidesADebit(t *testing.T) {
 		{"Dr/Cr", "CR", "CR", "DR", `disagree about its direction`},
 		{"Dr/Cr", "DR", "CR", "DR", `disagree about its direction`},
 		{"Balance Dr/Cr", "CR", "ACH_CREDIT", "ACH_DEBIT", `may mark a debit`},
+		{"Dr/Cr", "CR", "Interest", "Withdrawal", `disagree about its direction`},
+		{"Dr/Cr", "CR", "Transfer", "Debit", `disagree about its direction`},
 		{"Status", "C", "ACH_CREDIT", "ACH_DEBIT", `may mark a debit`},
 		{"Account type", "Deposit", "Paid in", "Paid out", `may mark a debit`},
 	} {

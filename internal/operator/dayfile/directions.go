@@ -97,17 +97,20 @@ func (d *directionLabels) isDebit(cell string) bool {
 	return debitWord.MatchString(cell) || d.isDirectionColumn() && debitCode.MatchString(cell) || d.hasPlusSign && isMinusSign(cell)
 }
 
+// isBookingText matches the label that a collected direct debit, which is a credit, has too.
+func isBookingText(cell string) bool { return strings.EqualFold(cell, "lastschrift") }
+
+func isExactDebitWord(cell string) bool { return debitWord.MatchString(cell) && !isBookingText(cell) }
+
 // isDefiniteDebit reports whether cell marks a debit and has no other plausible reading.
 func (d *directionLabels) isDefiniteDebit(cell string, hasSignedAmounts bool) bool {
-	// "Lastschrift" is also the booking text of a collected direct debit, which is a credit.
-	isBookingText := strings.EqualFold(cell, "lastschrift")
 	switch {
 	case d.hasDirectionHeader:
 		return d.isDebit(cell) || debitCode.MatchString(cell) || !hasSignedAmounts && debitText.MatchString(cell) && !creditText.MatchString(cell)
 	case hasSignedAmounts:
-		return d.otherCount == 0 && d.creditCount > 0 && d.debitCount > 0 && d.isDebit(cell) && !isBookingText
+		return d.otherCount == 0 && d.creditCount > 0 && d.debitCount > 0 && d.isDebit(cell) && !isBookingText(cell)
 	}
-	return d.isDebit(cell) && (d.creditCount > 0 || debitWord.MatchString(cell) && !isBookingText)
+	return d.isDebit(cell) && (d.creditCount > 0 || isExactDebitWord(cell))
 }
 
 // mayBeDebit is true for a debitCode among other values, unless only the amounts' signs give the direction, and for an

@@ -13,8 +13,12 @@
 Now a definite debit in any column comes first, and no flag deposits it. A credit label in a column of directions overrides free text. A header's labels need `/`, `-` or `|` between them, or must be the whole header. `Received` is a credit, and the verb `soll` in a text is no debit.
 
 **Regressions of that repair**, found by a third test. The running balance's `Dr/Cr`, or a constant column such as `Status` = `C`, overrode a debit's label, and the debit was deposited. Now only a column of directions that names no balance overrides anything,
-and never another column of labels: a disagreement is refused. Each rule for this has exposed another layout, and a flag that names the column of directions would end that.
+and never another column of labels or an exact word such as `Withdrawal`: a disagreement is refused. Each rule for this has exposed another layout, and a flag that names the column of directions would end that.
 
-**Cost.** A file of credits with "direct debit" in an ignored column, and no header that names a direction, needs `--disable-check debits`. A column in which `Debit` means something else must be deleted. Unknown labels under an unknown header still pass. Time was not measured: each ignored cell gets a few more pattern matches.
+**Cost.** A file of credits with "direct debit" in an ignored column, and no header that names a direction, needs `--disable-check debits`. A column in which `Debit` means something else must be deleted. Time was not measured: each ignored cell gets a few more pattern matches.
 
 **Test.** `TestDebitLabelOfAPositiveSignedAmountIsNotSkipped`, `TestUnsignedDebitWithALongOrUnknownLabelIsRefused`, `TestColumnOfDirectionsOverridesFreeText`, `TestNoFlagDepositsADefiniteDebit`, `TestOrdinaryHeadersAndTextsMarkNoDebit`, `TestDirectionOfTheBalanceIsNotTheRows`, `TestNoOtherColumnHidesADebit`.
+
+## Still open
+
+An unsigned debit passes if no rule knows its label or its header, or if a text such as `ACH_DEBIT` stands beside a balance's sign under a plain `Dr/Cr`. Only `--expect-total` then refuses the file.
