@@ -1,11 +1,13 @@
 package dayfile
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestOnlyTheCreditsOfABankStatementAreDeposits(t *testing.T) {
@@ -120,6 +122,23 @@ func TestNoOtherColumnHidesADebit(t *testing.T) {
 		options := ReadOptions{IgnoredHeaders: []string{testCase[0], "Type"}, SkippedCauses: []error{ErrCreditNote}}
 		_, err := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, content))
 		requireErrorContaining(t, err, testCase[4])
+	}
+}
+
+func TestKnownIssueDebitWithoutAKnownLabelIsRefused(t *testing.T) {
+	for name, columns := range map[string][3]string{
+		"unknown label":       {"Typ,Ort", "Inbetalning,Lund", "Uttag,Lund"},
+		"sign of the balance": {"Type,Dr/Cr", "ACH_CREDIT,CR", "ACH_DEBIT,CR"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := fmt.Sprintf("id,participant,ledger,amount,%s\nR-1,a,1,100.00,%s\nR-2,a,1,30.00,%s\n", columns[0], columns[1], columns[2])
+			var err error
+			options := ReadOptions{IsImport: true, IgnoredHeaders: strings.Split(columns[0], ",")}
+			if _, loadError := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, content)); loadError == nil {
+				err = errors.New("the file loads, expected a refusal")
+			}
+			knownissue.ExpectFailure(t, "expected a refusal", err)
+		})
 	}
 }
 

@@ -8,8 +8,13 @@
 
 **Fix.** While an account is missing, a write that opens it and a transfer that requires it do not overtake each other. The gateway also compares the names that it has resolved early.
 
-**What still differs.** 4 of 675 random batches end differently without a threshold. In each, a later deposit or urgent post changes the balance of a held transfer's payer. A held item reserves no funds, so its result is true of the balance at its repetition.
-
 **Cost** (from the code, not measured). Up to two account look-ups for each item behind a pending one. Such items wait for the decision more often.
 
 **Test.** `TestBatchKeepsItsOrderAroundAMissingAccount`.
+
+## Still open
+
+4 of 675 random batches end differently without a threshold. In each, a later deposit or urgent post changes the balance of a held transfer's payer, because a held item reserves no funds.
+Another independent test showed that a held post is accepted if a later deposit of its batch adds its party, because the gateway registers that name in the first call. This fix caused that case. It removed 15 mismatches of about 410 batches, and added 2.
+
+**Test.** `TestKnownIssueLaterDepositDoesNotOvertakeAHeldPost`.

@@ -1,6 +1,7 @@
 package writes_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const codeApprovalPending = pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING
@@ -152,6 +154,26 @@ func TestBatchKeepsItsOrderAroundAMissingAccount(t *testing.T) {
 			f.decideAll(pb.ApprovalApproved)
 		}
 	}
+}
+
+func TestKnownIssueLaterDepositDoesNotOvertakeAHeldPost(t *testing.T) {
+	t.Parallel()
+	f := startApprovalFixture(t)
+	f.AddMembers(t, "payer")
+	f.ApplyWrites(t, apitest.NewDeposit(2, "payer", "funds", 50))
+	transfer := newTransferTo(2, "carol")
+	transfer.GetTransfer().Amount = 500
+	request := &pb.WriteBatchRequest{Writes: []*pb.Write{
+		transfer, apitest.NewPost(2, "carol", "invoice", "payer", 5), apitest.NewDeposit(2, "carol", "small", 1),
+	}}
+	expectBatchCodes(f.Fixture, t, request.Writes, codeApprovalPending, codeApprovalPending, codeApprovalPending)
+	f.decideAll(pb.ApprovalRejected)
+	response, err := f.Operator.WriteBatch(t.Context(), request)
+	require.NoError(t, err)
+	if code := response.Results[1].Error.GetCode(); code != apierror.NotFound {
+		err = fmt.Errorf("the post has code=%s, expected NOT_FOUND", code)
+	}
+	knownissue.ExpectFailure(t, "code=ERROR_CODE_UNSPECIFIED", err)
 }
 
 func TestVaultWhoseBindingIsPendingBacksNoOtherLedger(t *testing.T) {
