@@ -9,6 +9,23 @@ import (
 )
 
 // See journal/bugs/outcomes/found-cycle-without-outcome.md for the proof that no reader can pass this test.
+func TestKnownIssueShownFoundCycleStaysVisible(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	holdReservations(cluster)
+	newFinder(t, cluster).submitFoundCycle()
+	g := newGateway(t, cluster)
+	g.unreachableLedgers = []uint32{1}
+	if g.lookUpCycle(foundID) == nil {
+		t.Fatal("the look-up has no cycle while ledger 1 is silent, expected the cycle in flight")
+	}
+	g.unreachableLedgers = nil
+	var err error
+	if g.lookUpCycle(foundID) == nil {
+		err = fmt.Errorf("submission_id=%s is not found after it was shown", foundID)
+	}
+	knownissue.ExpectFailure(t, "is not found after it was shown", err)
+}
+
 func TestKnownIssueFoundCycleHasAnOutcomeWithoutItsShardAndFinder(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	holdReservations(cluster)

@@ -32,3 +32,8 @@ It sends nothing to a shard that has been silent for 5 s, until that answers a q
 
 **Tests.** `found_test.go` and `TestKnownIssueFoundCycleHasAnOutcomeWithoutItsShardAndFinder` in `internal/settlement/outcome`.
 The simulation runs the same tracker, and looks up each found cycle without an outcome.
+
+## Still open
+
+Hiding such a cycle has a cost that 0.5.0 did not have, which the last check of a record found. One that was shown because a ledger was silent disappears when that ledger answers without a trace of it,
+for as long as the shard is cut off from that ledger. It returns with its outcome. No fix was attempted (`TestKnownIssueShownFoundCycleStaysVisible`).
