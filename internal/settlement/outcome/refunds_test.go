@@ -76,6 +76,22 @@ func TestFinderCannotRecordARefund(t *testing.T) {
 }
 
 // See journal/bugs/outcomes/in-doubt-after-refunded.md for the proof that this test cannot pass.
+func TestKnownIssueGatewayWithoutLedgersReadsNoDoubtAfterAnOutcome(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	refundWithoutShard(cluster, postCycleOnLedger2(cluster))
+	requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle("cycle"), refunded)
+	// The shard logs no outcome while it has no answer from a ledger.
+	cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger != 0 })
+	cluster.Shard.Restart()
+	g := newGateway(t, cluster)
+	g.unreachableLedgers = []uint32{1, 2, 3, 4}
+	var err error
+	if cycle := g.lookUpCycle("cycle"); cycle != nil {
+		err = compareAnswers(refunded.String(), cycle.Status.String())
+	}
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", err)
+}
+
 func TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	refundWithoutShard(cluster, postCycleOnLedger2(cluster))

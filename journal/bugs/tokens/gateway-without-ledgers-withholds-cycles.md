@@ -13,3 +13,9 @@ A gateway of release 0.5.0 lacks the call, which counts as a refusal. Writes and
 **Cost.** Nothing while a ledger answers. Otherwise one call of each other gateway for each response or stream message, and up to 1 s more before `UNAVAILABLE`.
 
 **Test.** `TestGatewayWithoutLedgersReadsCyclesFromTheirShard`. A gateway that also misses another gateway [still refuses](revoked-operator-without-ledgers.md#still-open).
+
+## Still open
+
+Such a gateway now also returns the shard's cycles in flight. In three records of the last check, nine reads had `IN_DOUBT` for a refusal that another gateway had derived during the shard's outage. Each ended `REFUSED`.
+Before this fix they would have been `UNAVAILABLE`, by the code. Returning only logged outcomes there would repair it, which was not attempted (`TestKnownIssueGatewayWithoutLedgersReadsNoDoubtAfterAnOutcome`).
+The fix stays, because it gives logged outcomes under one fault, while this needs two, and `IN_DOUBT` is not final.
