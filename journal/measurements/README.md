@@ -17,6 +17,7 @@
 - [What version 7 and the log archive cost in speed](cost-of-version-7.md)
 - [Failover, slow followers and the replica's CPU under load](failover-under-load.md)
 - [Faults at full load on separate machines](faults-at-the-limit.md) (known issue)
+- [The checks on the finished code of version 8](final-check-of-version-8.md)
 - [The checks on the finished code](final-check.md)
 - [The final runs on one machine](final-one-machine-runs.md)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)

@@ -1,7 +1,7 @@
 # bugs/guards
 
 - [The limit on pending approvals was a retryable error](approval-limit-retried.md)
-- [A batch's items got `NOT_FOUND` behind a pending deposit](batch-order-around-missing-account.md)
+- [A batch's items got `NOT_FOUND` behind a pending deposit](batch-order-around-missing-account.md) (known issue)
 - [A batch's later item overtook one that awaited its approval](batch-overtakes-approval.md)
 - [A repeated decision lost its write's error](decision-after-expiry.md)
 - [Unrelated items of a batch got `APPROVAL_PENDING`](independent-items-await-approval.md)

@@ -32,7 +32,7 @@
 - [An import takes ordinary words for months](import-takes-words-for-months.md)
 - [An import missed dates and subtotals in spellings that it did not know](import-unknown-spellings.md)
 - [An invalid row lifted a ledger's cap](invalid-exception-lifts-control.md)
-- [A signed statement lost credits, and an unsigned one deposited debits](labels-against-signs.md)
+- [A signed statement lost credits, and an unsigned one deposited debits](labels-against-signs.md) (known issue)
 - [A debit with a longer label was deposited](longer-debit-label.md)
 - [Imports that could not finish](needless-refusals.md)
 - [A repeated import undid a cap and a rejection](repetition-undoes-decisions.md)

@@ -7,7 +7,7 @@
 - [A node with an expired certificate was ready](expired-certificate-ready.md)
 - [Expired tokens counted against a member's limit for a year](expired-tokens-fill-limit.md)
 - [A gateway rejected writes that it had applied](gateway-token-end.md)
-- [A gateway without ledgers withheld logged outcomes](gateway-without-ledgers-withholds-cycles.md)
+- [A gateway without ledgers withheld logged outcomes](gateway-without-ledgers-withholds-cycles.md) (known issue)
 - [A switch after an interrupted addition of an authority locked the operator out](interrupted-authority-addition.md)
 - [An interrupted switch of the authority let its removal cut nodes off](interrupted-authority-switch.md)
 - [A new token could not be revoked by its ID](issued-token-not-listed.md)
