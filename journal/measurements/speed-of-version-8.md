@@ -69,6 +69,55 @@ At 540,000 postings/s, the threads of each sampled process waited for a core 1.3
 An external script gave ledgers 1 and 2 and the finders a nice value of -10, in three alternating pairs of 38 s without an audit. That halved their waits, and ledger 1's loop fell from 95% to 80%.
 But the shards' drivers rose to 80-93%, and the worst seconds were 3.5, 3.0 and 2.3 s against 8.2, 4.2 and 2.1. It steadies an overload, and does not reach the target. It needs privileges, and was not built.
 
+## One machine, at 93b54eaf
+
+Another idle virtual machine with 32 cores ran 9c80b0ab and 93b54eaf alternately, with seeds 40201 to 40203. `tiered`, `sparse` and `failover` had `--set shard_count=2 --defer-audit`. Every audit that finished passed.
+
+`bench tiered --rate 420000 --skew 0.95 --duration 120s` was stopped before its audit, except in the new run of seed 40202. "Withheld" is the CPU time that the host took during all cases of that seed and commit.
+
+| Seed | Commit | The median second's p99 in each third, s | Worst second, s | Seconds above 1.5 s | us a posting, in periods of 10 s | Withheld; in the time of |
+|---|---|---|---|---|---|---|
+| 40201 | 9c80b0ab | 8.24, 16.2, 22.4 | 30.6 | 142 of 144 | 64-75 | 147 s, up to 2.2 cores; 374 s |
+| | New | 1.32, 1.33, 1.38 | 1.7 | 16 of 121 | 53-59 | 28 s; 565 s |
+| 40202 | 9c80b0ab | 1.87, 2.49, 3.30 | 18.8 | 116 of 126 | 58-62 | 17 s; 379 s |
+| | New | 1.30, **3.69**, 1.53 | 5.2 | 56 of 122 | 50-58 | 12 s; 688 s |
+| 40203 | 9c80b0ab | 1.43, 1.53, 1.82 | 3.3 | 71 of 121 | 57-61 | 2 s; 149 s |
+| | New | 1.29, 1.30, 1.29 | 1.7 | 6 of 121 | 51-56 | 2 s; 332 s |
+
+These single runs of the new code were audited. Each misses its target, and has a worse p99 than [at 50632d46](#one-machine-at-50632d46).
+
+| | `tiered --rate 420000`, 120 s, seed 40202 | `tiered --rate 540000 --skew 0.95`, 90 s, 40203 | `sparse`, 150 s, 40202 |
+|---|---|---|---|
+| Discharges/s in the steady state | 318,000 | 388,600 | 91,200 |
+| The whole cycle: p50; p99; max, ms | 983; **4,259**; 6,100 | 1,364; **3,795**; 5,116 | 1,758; **9,335**; 11,519 |
+| A posting's result: p50; p99 | 211; 2,271 | 230; 2,223 | 212; 5,403 |
+| From the last posting to the submission | 458; 3,457 | 605; 2,907 | 789; 8,599 |
+| From the submission to SETTLED | 513; 2,063 | 717; 1,522 | 638; 3,295 |
+| The median second's p99 in each third, s | 1.30, 3.69, 1.53 | 1.95, 3.13, 3.30 | 1.04, 1.80, 7.70 |
+| us a posting; MB/s written; GiB at the end | 50-58; 364; 32 | 47-51; 445; 33 | 245-283 at the end; 346; 30 |
+
+The cause is not established. The host withheld at most 0.1 cores, and a posting's CPU time is close to that at 50632d46. Postings waited, which would fit a slower disk, but the wait for I/O was not recorded.
+The two commits did not run alternately, so a regression is not excluded, above all in `sparse`.
+
+The lighter cases ran with the first two seeds; the time ran out before the third, and before `idle` and `peak`. A cell has one value for each seed, and latencies are in ms.
+
+| `cervane bench` | 9c80b0ab | New |
+|---|---|---|
+| `tiered-peak --duration 20s` | p50 377, 382; p99 566, 568; 2.7, 2.5 cores | p50 378, 382; p99 566, 569; 2.4, 2.5 cores |
+| `trades --duration 15s`, to the payment | p50 555, 555; p99 792, 785; 5.6, 5.3 cores | p50 559, 560; p99 797, 798; **7.1, 7.8 cores** |
+| `scarce --duration 12s`, from funding | p50 802; p99 1,961; 4.8 cores. A timeout of 60 s ended the second run | p50 809, 809; p99 1,980, 1,958; 4.6, 4.7 cores |
+| `x10 --duration 14s` | p50 733, 734; p99 978, 980; 6.9, 7.1 cores | p50 733, 731; p99 972, 970; 7.1, 6.7 cores |
+| `bursts --duration 20s` | p50 762, 759; p99 1,122, 1,122; 5.4, 5.7 cores | p50 769, 764; p99 1,122, 1,117; 5.5, 5.1 cores |
+| `failover --rate 240000 --duration 24s` | p50 773, 771; p99 1,239, 1,231; 16.8, 16.4 cores | p50 795, 781; p99 1,262, 1,238; 15.6, 15.1 cores |
+| Its longest cycle: without a fault; after the kill of a ledger's leader; a shard's; the finder | 1,326, 1,322; 1,423, 1,370; 1,518, 1,437; 1,801, 1,767 | 1,334, 1,344; 1,468, 1,361; 1,501, 1,569; 1,856, 1,790 |
+
+`members --duration 80s --seed 40201` ran on the new code only. [The manual](../../docs/performance.md#connected-members) has its figures.
+
+### The limits on memory, and several legs of a pair
+
+10f56ee4 and efb171ab ran `bench tiered --rate 420000 --skew 0.95 --duration 45s` alternately, with seeds 40101 to 40103 and no audit. The host withheld 3 to 6 cores, so both fell behind.
+The traffic took 55-67 s and 52-59 s, and the CPU time that the host measured was 1,364-1,731 s and 1,321-1,446 s. The ranges overlap, so these changes cost nothing that this noisy comparison could measure.
+
 ## Questions for separate machines
 
 One machine cannot show a slow machine beside fast ones, or any rate above about 550,000 postings/s.
