@@ -28,7 +28,7 @@ The goal was no known loss, wrong answer or leak with fewer than three faults, a
 
 ## Cost
 
-Each bug's entry states its own. [The measurements](measurements/speed-of-version-8.md) compare the whole with 0.5.0; `trades` takes about a quarter more CPU time.
+Each bug's entry states its own. [The measurements](measurements/speed-of-version-8.md) compare the whole with 0.5.0; `trades` takes a quarter to two fifths more CPU time.
 An import of 200,000 numeric IDs takes 3.0-3.4 s on three cores instead of 1.3 s, and one of decimal IDs 4.2-4.7 s instead of 1.7 s, because [every ID is now looked up](decisions/id-spellings.md#the-time-of-the-look-ups).
 A member's revocation takes 0.40 s instead of 0.26 s. The [changelog](../CHANGELOG.md) marks each new step or refusal with **Upgrade**.
 
