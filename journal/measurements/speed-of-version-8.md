@@ -97,7 +97,7 @@ These single runs of the new code were audited. Each misses its target, and has 
 | us a posting; MB/s written; GiB at the end | 50-58; 364; 32 | 47-51; 445; 33 | 245-283 at the end; 346; 30 |
 
 The cause is not established. The host withheld at most 0.1 cores, and a posting's CPU time is close to that at 50632d46. Postings waited, which would fit a slower disk, but the wait for I/O was not recorded.
-The two commits did not run alternately, so a regression is not excluded, above all in `sparse`.
+The two commits did not run alternately here, so `sparse` was [compared afterwards](#sparse-against-10f56ee4).
 
 The lighter cases ran with the first two seeds; the time ran out before the third, and before `idle` and `peak`. A cell has one value for each seed, and latencies are in ms.
 
@@ -112,6 +112,19 @@ The lighter cases ran with the first two seeds; the time ran out before the thir
 | Its longest cycle: without a fault; after the kill of a ledger's leader; a shard's; the finder | 1,326, 1,322; 1,423, 1,370; 1,518, 1,437; 1,801, 1,767 | 1,334, 1,344; 1,468, 1,361; 1,501, 1,569; 1,856, 1,790 |
 
 `members --duration 80s --seed 40201` ran on the new code only. [The manual](../../docs/performance.md#connected-members) has its figures.
+
+### `sparse` against 10f56ee4
+
+A third idle machine ran `bench sparse --duration 120s --set shard_count=2 --defer-audit` alternately, with seeds 40301 to 40303, and stopped before each audit. 10f56ee4 is the last build of the work on speed.
+
+| | 10f56ee4 | 93b54eaf |
+|---|---|---|
+| The median second's p99 in the last third, s | 1.57, 1.22, 1.23 | 1.23, 1.21, 1.34 |
+| The worst second's p99, s | 2.85, 1.51, 1.63 | 1.80, 1.50, 1.62 |
+| Seconds above 1.5 s, of 121 | 30, 1, 3 | 4, 0, 6 |
+| us a posting in the last 20 s | 252, 235, 237 | 238, 225, 245 |
+
+So the later fixes did not slow it. The slow runs of `tiered` and `sparse` above were on one machine within a quarter of an hour, which points to that machine.
 
 ### The limits on memory, and several legs of a pair
 
