@@ -22,6 +22,7 @@ The numbers are those of each test's report. "Fixed" means that its script, or f
 | The vault and imports | 1-15 | 5-8: IDs that became dates, and some rounded ones | [vault](bugs/vault/README.md), [imports](bugs/imports/README.md) |
 
 Further tests of the fixes kept finding bugs, and about a third to a half of their finds were regressions of those fixes. The last eight found 37. Of those, 17 came from the latest fixes, 32 are fixed or undone, and 5 are listed.
+A ninth then found [further layouts of statements](bugs/imports/labels-against-signs.md#still-open) that are misread, two of them regressions; they are listed too.
 Two areas did not converge: the order of repeated writes while a lost leg waits, and the labels of a bank statement. [The last check](measurements/final-check-of-version-8.md) has what passed on the finished code.
 
 The goal was no known loss, wrong answer or leak with fewer than three faults, and no stop with fewer than two. **It is not met.**

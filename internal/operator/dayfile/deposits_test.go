@@ -128,6 +128,8 @@ func TestNoOtherColumnHidesADebit(t *testing.T) {
 func TestKnownIssueDebitWithoutAKnownLabelIsRefused(t *testing.T) {
 	for name, columns := range map[string][3]string{
 		"unknown label":       {"Typ,Ort", "Inbetalning,Lund", "Uttag,Lund"},
+		"booking type":        {"Type,Dr/Cr", "BGC,CR", "DEB,CR"},
+		"header of a balance": {"Balance impact,Dr/Cr", "Credit,CR", "Debit,CR"},
 		"sign of the balance": {"Type,Dr/Cr", "ACH_CREDIT,CR", "ACH_DEBIT,CR"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -140,6 +142,16 @@ func TestKnownIssueDebitWithoutAKnownLabelIsRefused(t *testing.T) {
 			knownissue.ExpectFailure(t, "expected a refusal", err)
 		})
 	}
+}
+
+func TestKnownIssueCreditOfAnOverdrawnAccountIsNotSkipped(t *testing.T) {
+	const content = "id,participant,ledger,amount,Type,Balance Dr/Cr\nR-1,a,1,100.00,Deposit,CR\nR-2,a,1,30.00,Deposit,DR\n"
+	options := ReadOptions{IgnoredHeaders: []string{"Type", "Balance Dr/Cr"}, SkippedCauses: []error{ErrCreditNote}}
+	var err error
+	if book, loadError := mixedFormat.NewReader(options).LoadDeposits(writeFile(t, content)); loadError == nil && len(book.Obligations) != 2 {
+		err = fmt.Errorf("deposit_count=%d, expected both credits or a refusal", len(book.Obligations))
+	}
+	knownissue.ExpectFailure(t, "expected both credits", err)
 }
 
 func TestNoFlagDepositsADefiniteDebit(t *testing.T) {

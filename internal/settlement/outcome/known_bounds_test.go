@@ -8,7 +8,6 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// See journal/bugs/outcomes/found-cycle-without-outcome.md for the proof that no reader can pass this test.
 func TestKnownIssueShownFoundCycleStaysVisible(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	holdReservations(cluster)
@@ -26,6 +25,7 @@ func TestKnownIssueShownFoundCycleStaysVisible(t *testing.T) {
 	knownissue.ExpectFailure(t, "is not found after it was shown", err)
 }
 
+// See journal/bugs/outcomes/found-cycle-without-outcome.md for the proof that no reader can pass this test.
 func TestKnownIssueFoundCycleHasAnOutcomeWithoutItsShardAndFinder(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	holdReservations(cluster)

@@ -75,7 +75,6 @@ func TestFinderCannotRecordARefund(t *testing.T) {
 	}
 }
 
-// See journal/bugs/outcomes/in-doubt-after-refunded.md for the proof that this test cannot pass.
 func TestKnownIssueGatewayWithoutLedgersReadsNoDoubtAfterAnOutcome(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	refundWithoutShard(cluster, postCycleOnLedger2(cluster))
@@ -92,6 +91,7 @@ func TestKnownIssueGatewayWithoutLedgersReadsNoDoubtAfterAnOutcome(t *testing.T)
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", err)
 }
 
+// See journal/bugs/outcomes/in-doubt-after-refunded.md for the proof that this test cannot pass.
 func TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	refundWithoutShard(cluster, postCycleOnLedger2(cluster))
